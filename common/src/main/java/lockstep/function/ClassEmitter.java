@@ -68,9 +68,7 @@ final class ClassEmitter {
     fields.sort(Comparator.comparing(field -> field.name));
     for (FieldNode field : fields) {
       boolean isLinked = (field.access & Opcodes.ACC_STATIC) != 0 && field.value == null;
-      // A decoder may replace a collection in a record with the copy that its constructor makes.
-      boolean isComponent = type.isRecord() && (field.access & Opcodes.ACC_STATIC) == 0;
-      int access = isLinked || isComponent ? field.access & ~Opcodes.ACC_FINAL : field.access;
+      int access = isLinked ? field.access & ~Opcodes.ACC_FINAL : field.access;
       visitor.visitField(access, field.name, field.desc, null, field.value).visitEnd();
     }
     // Visiting a method modifies its labels, and other bundles share the model.
@@ -84,7 +82,7 @@ final class ClassEmitter {
     if (reached.isInstantiated && canAllocate(type)) {
       emitAllocator(visitor);
     } else if (reached.isInstantiated && type.isRecord()) {
-      emitRestoringConstructor(visitor);
+      emitRecordAllocator(visitor);
     }
     visitor.visitEnd();
     return writer.toByteArray();
@@ -193,9 +191,10 @@ final class ClassEmitter {
 
   /**
    * Adds a constructor that only assigns the components of a Java record, and has a further {@link
-   * Void} parameter.
+   * Void} parameter. It copies the records of a call or a bundle: their canonical constructor may
+   * read static fields that are not assigned yet.
    */
-  private void emitRestoringConstructor(ClassVisitor visitor) {
+  private void emitRecordAllocator(ClassVisitor visitor) {
     RecordComponent[] components = type.getRecordComponents();
     Type[] parameters = new Type[components.length + 1];
     Arrays.setAll(

@@ -1,7 +1,6 @@
 package lockstep.function;
 
 import clojure.lang.IPersistentMap;
-import java.lang.reflect.Field;
 import java.util.Comparator;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
@@ -21,12 +20,6 @@ final class ClientCodeResolver implements CodeResolver {
   @Override
   public @Nullable Class<?> findClass(String name) {
     return ApplicationClasses.findClass(name);
-  }
-
-  @Override
-  public Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
-      throws ReflectiveOperationException {
-    return RecordAllocator.allocateRecord(type, fields, values);
   }
 
   @Override

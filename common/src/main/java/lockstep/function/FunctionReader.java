@@ -77,7 +77,7 @@ final class FunctionReader extends ValueReader {
     // Each CallEncoder.addRequestedClasses appends the bindings that the further classes read.
     while (input.hasRemaining()) {
       FunctionReader extension = new FunctionReader(input.readBytes(), code, isBundleData);
-      extension.enclosingReader = this;
+
       extension.capturedData = capturedData;
       readBindings(extension);
       extension.requireEnd();

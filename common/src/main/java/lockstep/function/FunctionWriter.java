@@ -10,11 +10,9 @@ import java.lang.reflect.Field;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import lockstep.value.CodeResolver;
 import lockstep.value.Reflection;
@@ -40,7 +38,6 @@ abstract class FunctionWriter extends ValueWriter {
   /** The objects with identity written so far, with their back reference numbers. */
   private @Nullable IdentityHashMap<Object, Integer> instanceNumbers;
 
-  private @Nullable Object @Nullable [] callValues;
   private int instanceCount;
   private int instanceDepth;
 
@@ -218,20 +215,6 @@ abstract class FunctionWriter extends ValueWriter {
     writeFields(instance, layout);
   }
 
-  @Override
-  protected final List<?> listRootValues() {
-    return callValues == null ? super.listRootValues() : Arrays.asList(callValues);
-  }
-
-  @Override
-  protected final List<?> listFieldValues(Object instance) {
-    return instance instanceof StoreMarker
-        ? List.of()
-        : Arrays.stream(ClassLayout.of(instance.getClass()).fields)
-            .map(field -> Reflection.getValue(field, instance))
-            .toList();
-  }
-
   final void writeFields(Object instance, ClassLayout layout) {
     instanceDepth++;
     for (Field field : layout.fields) {
@@ -253,7 +236,7 @@ abstract class FunctionWriter extends ValueWriter {
 
   /** Writes the values of a call. Its dynamic bindings follow, and nil ends them. */
   final void writeCallValues(@Nullable Object[] values) {
-    callValues = callValues == null ? values : callValues;
+
     output.writeVarLong(values.length);
     for (Object value : values) {
       writeCallValue(value);

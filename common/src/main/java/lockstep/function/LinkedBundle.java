@@ -9,7 +9,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import lockstep.value.HandleResolver;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
-import lockstep.value.ValueReader;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -103,11 +102,7 @@ public final class LinkedBundle {
     if (sample != null && Arrays.equals(sample.payload(), payload)) {
       return sample.decoded();
     }
-    return ValueReader.decodeWithRetry(
-        () -> new FunctionReader(payload, code, false), reader -> readCall(reader, payload));
-  }
-
-  private DecodedCall readCall(FunctionReader reader, byte[] payload) {
+    FunctionReader reader = new FunctionReader(payload, code, false);
     DecodedCall decoded = reader.readCall();
     if (payload.length <= MAX_SAMPLED_BYTES
         && reader.isShareable()

@@ -256,12 +256,6 @@ final class LinkedCode implements CodeResolver {
   }
 
   @Override
-  public Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
-      throws ReflectiveOperationException {
-    return RecordAllocator.allocateRecord(type, fields, values);
-  }
-
-  @Override
   public byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys) {
     List<Var> boundVars = new ArrayList<>();
     for (Object var : RT.toArray(RT.keys(Var.getThreadBindings()))) {

@@ -1,6 +1,5 @@
 package lockstep.value;
 
-import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +42,6 @@ public interface CodeResolver {
   /** Returns a count that grows whenever this thread's run uses the clock or random numbers. */
   default long countClockAndRandomReads() {
     return 0;
-  }
-
-  /** Creates the Java record {@code type} without a constructor, and assigns its {@code fields}. */
-  default Object allocateRecord(Class<?> type, Field[] fields, @Nullable Object[] values)
-      throws ReflectiveOperationException {
-    throw new InstantiationException("this process has no application classes: " + type.getName());
   }
 
   /**

@@ -58,7 +58,7 @@ public final class CollectionViews {
   }
 
   /** Returns the field {@code name} of {@code type} or of a superclass, or null. */
-  static @Nullable JdkField findField(Class<?> type, String name) {
+  private static @Nullable JdkField findField(Class<?> type, String name) {
     return FIELDS.get(type).get(name);
   }
 

@@ -17,12 +17,6 @@ public final class DeferredTables {
 
   private final List<JavaTable> javaTables = new ArrayList<>();
   private final List<StoredOrderMap> persistentTables = new ArrayList<>();
-  private final List<Runnable> finalActions = new ArrayList<>();
-
-  /** Runs {@code action}, which calls shipped code, once the tables are filled. */
-  void addFinalAction(Runnable action) {
-    finalActions.add(action);
-  }
 
   void addJavaTable(Runnable filler, BooleanSupplier isComplete) {
     javaTables.add(new JavaTable(filler, isComplete));
@@ -47,8 +41,6 @@ public final class DeferredTables {
     persistentTables.forEach(StoredOrderMap::hashKeys);
     javaTables.clear();
     persistentTables.clear();
-    finalActions.forEach(Runnable::run);
-    finalActions.clear();
   }
 
   /** Returns whether all Java tables were already complete. */

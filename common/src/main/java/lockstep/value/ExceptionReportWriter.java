@@ -90,10 +90,10 @@ final class ExceptionReportWriter extends ValueWriter {
     output.writeString(describeObject(value));
   }
 
-  /** The search for a source would realize the parts that a report omits. */
+  /** A report is never refused. */
   @Override
-  @Nullable LinkedViews findLinkedViews() {
-    return null;
+  boolean checksAliases() {
+    return false;
   }
 
   @Override

@@ -87,10 +87,6 @@ public final class JavaCollections {
         }
       };
 
-  /** The code of a comparator that is being tried can refer to a wrapper of its own collection. */
-  private static final ThreadLocal<Set<Object>> TRIED_COMPARATORS =
-      ThreadLocal.withInitial(() -> Collections.newSetFromMap(new IdentityHashMap<>()));
-
   private JavaCollections() {}
 
   /**
@@ -144,73 +140,16 @@ public final class JavaCollections {
     }
   }
 
-  /**
-   * Returns the comparator behind {@code value}, if that is a wrapper that is not itself sorted.
-   */
-  static @Nullable Comparator<?> findHiddenComparator(@Nullable Object value) {
-    return (value instanceof Map || value instanceof Set) && findComparator(value) == null
-        ? findComparator(findLookupCollection(value))
-        : null;
+  /** Returns whether {@code collection} is a sorted map or set, or wraps one. */
+  static boolean hasSortedKeys(Object collection) {
+    return isSorted(findLookupCollection(collection));
   }
 
-  /** Returns whether {@code value} is an unsorted wrapper of a sorted map or set. */
-  static boolean hasHiddenOrder(@Nullable Object value) {
-    return (value instanceof Map || value instanceof Set)
-        && !isSorted(value)
-        && isSorted(findLookupCollection(value));
-  }
-
-  /**
-   * Returns a wrapper of the content of {@code unsorted} that has the hidden order of {@code
-   * template}, and is unmodifiable if that is. Returns null unless both are maps or both are sets,
-   * only {@code template} is sorted, and the result has the size of both.
-   */
-  @SuppressWarnings("unchecked")
-  static @Nullable Object copyWithHiddenOrder(
-      @Nullable Object unsorted, @Nullable Object template) {
-    if (unsorted == null
-        || template == null
-        || !hasHiddenOrder(template)
-        || !(template instanceof Map ? unsorted instanceof Map : unsorted instanceof Set)
-        || isSorted(findLookupCollection(unsorted))
-        || RT.count(unsorted) != RT.count(template)) {
-      return null;
-    }
-    Comparator<Object> comparator = (Comparator<Object>) findHiddenComparator(template);
-    boolean isModifiable = hasIdentity(template);
-    Object copy;
-    try {
-      if (template instanceof Map) {
-        Map<Object, Object> map = new TreeMap<>(comparator);
-        map.putAll((Map<?, ?>) unsorted);
-        copy = isModifiable ? Collections.synchronizedMap(map) : Collections.unmodifiableMap(map);
-      } else {
-        Set<Object> set = new TreeSet<>(comparator);
-        set.addAll((Set<?>) unsorted);
-        copy = isModifiable ? Collections.synchronizedSet(set) : Collections.unmodifiableSet(set);
-      }
-    } catch (RuntimeException incomparableKeys) {
-      return null;
-    }
-    return RT.count(copy) == RT.count(unsorted) ? copy : null;
-  }
-
-  static boolean canEncodeComparator(
-      @Nullable Comparator<?> comparator, CodeResolver codeResolver) {
-    if (comparator == null
-        || comparator instanceof DecodedComparator
-        || ValueKind.of(comparator.getClass()) == ValueKind.SCALAR
-        || !TRIED_COMPARATORS.get().add(comparator)) {
-      return true;
-    }
-    try {
-      codeResolver.encodeComparator(comparator, List.of());
-      return true;
-    } catch (RuntimeException refusal) {
-      return false;
-    } finally {
-      TRIED_COMPARATORS.get().remove(comparator);
-    }
+  /** Returns whether {@code collection} is a map or a set whose order is unspecified. */
+  static boolean isHashOrdered(Object collection) {
+    Object table = findLookupCollection(collection);
+    return (table instanceof Map || table instanceof Set)
+        && !(table instanceof LinkedHashMap || table instanceof LinkedHashSet || isSorted(table));
   }
 
   private static boolean hasDefaults(Object collection) {
@@ -218,7 +157,7 @@ public final class JavaCollections {
         && !properties.keySet().containsAll(properties.stringPropertyNames());
   }
 
-  static boolean isSorted(Object collection) {
+  private static boolean isSorted(Object collection) {
     return collection instanceof SortedMap
         || collection instanceof SortedSet
         || findComparator(collection) != null;
@@ -262,15 +201,12 @@ public final class JavaCollections {
     return isMutable(collection) || CollectionViews.isView(collection);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   static void writeCollection(ValueWriter writer, Object collection) {
     if (!ValueWriter.isImmutableJavaCollection(collection)) {
       writer.onMutableValue(collection);
     }
-    Object backing =
-        collection == writer.rebuiltWrapper ? collection : findBackingCollection(collection);
-    Object lookupCollection =
-        collection == writer.rebuiltWrapper ? collection : findLookupCollection(backing);
+    Object backing = findBackingCollection(collection);
+    Object lookupCollection = findLookupCollection(backing);
     requireLookupByEquals(collection, lookupCollection);
     Comparator<?> comparator = findComparator(lookupCollection);
     Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
@@ -349,7 +285,9 @@ public final class JavaCollections {
     Object constant = kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP ? reader.readValue() : null;
     int previousShippedCount = reader.shippedValueCount;
     @Nullable Object[] content =
-        reader.readEntries(reader.readCount(kind.isMap() ? 2 : 1), kind.isMap(), comparator);
+        kind.isMap() || isSorted || kind == Kind.SET
+            ? reader.readEntries(reader.readCount(kind.isMap() ? 2 : 1), kind.isMap(), comparator)
+            : reader.readElements();
     List<Object> values = Arrays.asList(content);
     boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
     try {
@@ -364,9 +302,10 @@ public final class JavaCollections {
         return createDeferredTable(kind, values, deferral);
       }
       return isSorted
-          ? createNaturallyOrdered(kind, content)
-          : reader.buildWithAllKeys(
-              content, kind.isMap(), elements -> createCollection(kind, Arrays.asList(elements)));
+          ? createNaturallyOrdered(reader, kind, content)
+          : reader.requireAllKeys(createCollection(kind, values), content, kind.isMap());
+    } catch (IncompatibleRecordException e) {
+      throw e;
     } catch (RuntimeException e) {
       throw new MalformedDataException("invalid element in a Java collection of kind " + kind, e);
     }
@@ -390,16 +329,16 @@ public final class JavaCollections {
     return table;
   }
 
-  /** Keeps the keys that only the {@code compareTo} of another version tells apart. */
+  /** Keeps the keys that were modified until they compared as equal. */
   @SuppressWarnings("unchecked")
-  private static Object createNaturallyOrdered(Kind kind, @Nullable Object[] content) {
+  private static Object createNaturallyOrdered(
+      ValueReader reader, Kind kind, @Nullable Object[] content) {
     Object collection = createCollection(kind, Arrays.asList(content));
     if (RT.count(collection) == content.length / (kind.isMap() ? 2 : 1)) {
       return collection;
     }
     Comparator<Object> order = (left, right) -> ((Comparable<Object>) left).compareTo(right);
-    List<Object> sorted =
-        Arrays.asList(SortedCollectionBuilder.sortEntries(order, content, kind.isMap()));
+    List<Object> sorted = Arrays.asList(reader.sortEntries(order, content, kind.isMap()));
     return kind.isMap() ? buildTreeMap(null, sorted) : buildTreeSet(null, sorted);
   }
 

@@ -27,6 +27,11 @@ final class PassThroughWriter extends ValueWriter {
     }
   }
 
+  @Override
+  boolean checksAliases() {
+    return false;
+  }
+
   private static boolean tryRealizeSequence(ISeq sequence) {
     try {
       return RT.boundedLength(sequence, MAX_SEQUENCE_LENGTH) <= MAX_SEQUENCE_LENGTH;

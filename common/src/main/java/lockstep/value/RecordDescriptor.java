@@ -21,11 +21,18 @@ record RecordDescriptor(
 
   private static final int HAS_LISTS = 8;
 
+  /** A {@link RecordChecker} has accepted this Java record. Format versions 1 to 3 had none. */
+  static final int CHECKED = 16;
+
   /** A value refers by index to this many of its descriptors, and repeats further ones. */
   static final int MAX_INDEXED_COUNT = 64;
 
   boolean hasFlag(int flag) {
     return (flags & flag) != 0;
+  }
+
+  RecordDescriptor withFlag(int flag) {
+    return new RecordDescriptor(name, flags | flag, typedKeys, interfaceNames);
   }
 
   void writeDescriptor(ValueWriter writer) {

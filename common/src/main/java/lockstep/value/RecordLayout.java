@@ -16,9 +16,16 @@ import org.jspecify.annotations.Nullable;
  * stored, in the same way with and without the class.
  */
 public final class RecordLayout {
-  /** The values of the fields, in their order, and the other entries. */
+  /**
+   * The values of the fields, in their order, and the other entries.
+   *
+   * @param hasUnheldField whether one of those was a field in the stored version
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Content(@Nullable Object[] fieldValues, @Nullable IPersistentMap extensions) {}
+  record Content(
+      @Nullable Object[] fieldValues,
+      @Nullable IPersistentMap extensions,
+      boolean hasUnheldField) {}
 
   final RecordDescriptor descriptor;
   final Keyword[] keys;
@@ -150,6 +157,7 @@ public final class RecordLayout {
       fieldValues[index] = remaining.valAt(keys[index], defaultValues[index]);
       remaining = remaining.without(keys[index]);
     }
+    boolean hasUnheldField = false;
     for (int index = 0; index < entries.length && remaining.count() > 0; index += 2) {
       Object value = entries[index + 1];
       if (value == null
@@ -158,8 +166,9 @@ public final class RecordLayout {
               && value.equals(getDefaultValue(getUnboxedType(value))))) {
         remaining = remaining.without(entries[index]);
       }
+      hasUnheldField |= remaining.containsKey(entries[index]);
     }
-    return new Content(fieldValues, remaining.count() == 0 ? null : remaining);
+    return new Content(fieldValues, remaining.count() == 0 ? null : remaining, hasUnheldField);
   }
 
   /**

@@ -21,9 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +71,13 @@ final class RecordType {
   private final Keyword[] keys;
   private final Constructor<?> constructor;
 
-  /** Null for a Clojure record. */
-  private final @Nullable JavaRecordFactory javaFactory;
+  private final RecordDescriptor checkedDescriptor;
+
+  /**
+   * Only a shipped Java record has one. It runs no application code, and its last parameter is
+   * unused.
+   */
+  private final @Nullable Constructor<?> allocator;
 
   /** The components of a Java record, or only the extension map of a Clojure record. */
   private final Field[] fields;
@@ -104,13 +107,31 @@ final class RecordType {
               .orElseThrow(NoSuchMethodException::new);
     }
     constructor.setAccessible(true);
-    javaFactory = isJavaRecord ? new JavaRecordFactory(constructor, fields) : null;
+    allocator = isJavaRecord ? findAllocator(type) : null;
     Field.setAccessible(fields, true);
     layout = RecordLayout.fromTypes(createDescriptor(type), keys, constructor.getParameterTypes());
+    checkedDescriptor = layout.descriptor.withFlag(RecordDescriptor.CHECKED);
   }
 
-  static JavaRecordFactory getJavaFactory(Record record) {
-    return Objects.requireNonNull(TYPES.get(record.getClass()).javaFactory);
+  private @Nullable Constructor<?> findAllocator(Class<?> type) {
+    return Arrays.stream(type.getDeclaredConstructors())
+        .filter(
+            candidate ->
+                candidate.isSynthetic()
+                    && candidate.getParameterCount() == fields.length + 1
+                    && candidate.getParameterTypes()[fields.length] == Void.class
+                    && candidate.trySetAccessible())
+        .findFirst()
+        .orElse(null);
+  }
+
+  static @Nullable Object[] getFieldValues(Record record) {
+    Field[] components = TYPES.get(record.getClass()).fields;
+    @Nullable Object[] values = new Object[components.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Reflection.getValue(components[index], record);
+    }
+    return values;
   }
 
   static RecordLayout getLayout(Class<?> type) {
@@ -180,23 +201,20 @@ final class RecordType {
   }
 
   private void writeContent(ValueWriter writer, Object record) throws IllegalAccessException {
-    writeHeader(writer, layout.descriptor);
+    boolean isChecked = isJavaRecord && writer.checksRecords;
+    writeHeader(writer, isChecked ? checkedDescriptor : layout.descriptor);
     writer.output.writeVarLong(keys.length);
     for (int index = 0; index < keys.length; index++) {
       Object value =
           isJavaRecord
               ? Reflection.getValue(fields[index], record)
               : ((ILookup) record).valAt(keys[index]);
-      if (isJavaRecord
-          && !JavaCollections.canEncodeComparator(
-              JavaCollections.findHiddenComparator(value), writer.codeResolver)
-          && getJavaFactory((Record) record).restoresComparator(record, index)) {
-        writer.rebuiltWrapper = value;
-      }
       writer.writeEntry(keys[index], value);
-      writer.rebuiltWrapper = null;
     }
     writer.writeValue(isJavaRecord ? null : fields[0].get(record));
+    if (isChecked) {
+      writer.markRecordEnd();
+    }
   }
 
   static Object readRecord(ValueReader reader) {
@@ -253,8 +271,13 @@ final class RecordType {
         type == null
             ? null
             : type.convertRecord(reader, resolved.descriptor(), entries, extensions);
+    if (type != null && type.isJavaRecord) {
+      reader.onJavaRecord(resolved.descriptor().name(), entries, record);
+    }
     if (record != null) {
       return record;
+    } else if (type != null) {
+      reader.addUnheldRecord(resolved.descriptor());
     }
     GenericRecord generic = createGenericRecord(reader, resolved, entries, extensions);
     reader.addGenericRecord(generic);
@@ -274,6 +297,9 @@ final class RecordType {
         && !(layout.descriptor.equals(stored) && layout.hasSameKeysAndTypes(entries))) {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
       IPersistentMap fields = layout.createFields(content.fieldValues());
+      if (fields == null || content.hasUnheldField()) {
+        reader.addUnheldRecord(stored);
+      }
       if (fields != null) {
         reader.convertedRecordCount++;
         GenericRecord converted =
@@ -304,17 +330,19 @@ final class RecordType {
     if (record == null || hasStoredFields(record, entries)) {
       return record;
     }
-    Supplier<GenericRecord> storedVersion =
-        () ->
-            GenericRecordClasses.getPrototype(stored, reader)
-                .createCopy(stored, new PersistentArrayMap(entries), extensions, null);
-    reader.addConvertedRecord(record, storedVersion);
+    reader.convertedRecordCount++;
     // A default value that depends on the clock or on random numbers must be stored.
     if (record instanceof Record javaRecord
         && !reader.holdsCode()
         && !reader.isInSortedKey
         && resolver.countClockAndRandomReads() == previousReadCount) {
-      StoredVersion.retainVersion(reader, javaRecord, entries, storedVersion);
+      StoredVersion.retainVersion(
+          reader,
+          javaRecord,
+          entries,
+          () ->
+              GenericRecordClasses.getPrototype(stored, reader)
+                  .createCopy(stored, new PersistentArrayMap(entries), extensions, null));
     }
     return record;
   }
@@ -346,6 +374,9 @@ final class RecordType {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
       System.arraycopy(content.fieldValues(), 0, arguments, 0, keys.length);
       extensions = content.extensions();
+      if (content.hasUnheldField()) {
+        reader.addUnheldRecord(stored);
+      }
     }
     if (!isJavaRecord) {
       arguments[keys.length + 1] = extensions;
@@ -355,28 +386,58 @@ final class RecordType {
       layout.narrowFields(stored, arguments);
     }
     try {
-      return javaFactory == null
-          ? constructor.newInstance(arguments)
-          : javaFactory.createRecord(
-              reader,
-              arguments,
-              index -> hasSameKeys || new PersistentArrayMap(entries).containsKey(keys[index]));
+      return isJavaRecord
+          ? createJavaRecord(reader, stored, entries, arguments)
+          : constructor.newInstance(arguments);
     } catch (IllegalArgumentException e) {
       return null;
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof Error error) {
+      if (e.getCause() instanceof Error error && !(error instanceof AssertionError)) {
         throw error;
+      } else if (hasSameKeys) {
+        return null;
       }
       throw new MalformedDataException(
           "the constructor of "
               + constructor.getName()
-              + " refused the stored fields"
-              + (hasSameKeys
-                  ? ""
-                  : " of another version; make it accept null or zero for each added field"),
+              + " refused the stored fields of another version; make it accept null or zero for each added field",
           e);
     } catch (ReflectiveOperationException e) {
       throw Util.sneakyThrow(e);
     }
+  }
+
+  /**
+   * A record that no writer has checked may have a constructor that changes it in each decoding.
+   * Returns null for such a record, so that its reader gets the stored fields as a generic one.
+   */
+  private @Nullable Object createJavaRecord(
+      ValueReader reader,
+      RecordDescriptor stored,
+      @Nullable Object[] entries,
+      @Nullable Object[] arguments)
+      throws ReflectiveOperationException {
+    if (reader.holdsCode() && allocator != null) {
+      return allocator.newInstance(Arrays.copyOf(arguments, arguments.length + 1));
+    } else if (reader.deferredTables != null) {
+      reader.deferredTables.fillTables();
+    }
+    if (reader.holdsCode() || stored.hasFlag(RecordDescriptor.CHECKED)) {
+      return constructor.newInstance(arguments);
+    } else if (reader.keepsUncheckedRecordsGeneric) {
+      return null;
+    }
+    reader.startSnapshots();
+    Record record = (Record) constructor.newInstance(arguments);
+    FieldComparison comparison = new FieldComparison(unused -> {});
+    @Nullable Object[] values = getFieldValues(record);
+    if (comparison.findChangedIndex(arguments, values) < 0) {
+      return record;
+    } else if (hasStoredFields(record, entries)) {
+      return null;
+    }
+    // A conversion from another version is not repeated, unlike the other changes.
+    Record repeated = (Record) constructor.newInstance(values);
+    return comparison.findChangedIndex(values, getFieldValues(repeated)) < 0 ? record : null;
   }
 }

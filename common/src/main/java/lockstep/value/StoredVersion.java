@@ -28,8 +28,7 @@ record StoredVersion(Supplier<GenericRecord> original, List<SnapshotGraph> field
     }
     List<SnapshotGraph> fieldSnapshots = new ArrayList<>();
     try {
-      addSnapshots(
-          reader, RecordType.getJavaFactory(record).getFieldValues(record), fieldSnapshots);
+      addSnapshots(reader, RecordType.getFieldValues(record), fieldSnapshots);
       addSnapshots(reader, entries, fieldSnapshots);
     } catch (UnencodableValueException | ValueLimitException e) {
       // Encoding the record reports the failure, if the run keeps that record.

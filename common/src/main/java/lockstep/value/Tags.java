@@ -56,7 +56,7 @@ final class Tags {
    */
   static final int SHARED_DATE = 40;
 
-  /** A view whose source is in the same value; see {@link LinkedViews}. */
+  /** A view whose source is in the same value. Only format version 3 wrote it. */
   static final int JAVA_VIEW = 41;
 
   /** Set in the kind byte of a {@link #HANDLE}. */

@@ -21,7 +21,8 @@ public final class ValueCodec {
    * Encodes {@code value}, and realizes its lazy sequences. An exception from one of them passes
    * through unchanged.
    *
-   * @throws UnencodableValueException if it holds a function or another unsupported value
+   * @throws UnencodableValueException if it holds a function, another unsupported value, or a Java
+   *     record that decoding would change
    * @throws ValueLimitException if it is too large or too deeply nested
    */
   public byte[] encode(@Nullable Object value) {
@@ -42,13 +43,14 @@ public final class ValueCodec {
   /** As {@link #encode}, and applies {@link HandleResolver#requireResolvable} to each handle. */
   public byte[] encodeAndCheckHandles(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      new ValueWriter(output, codeResolver) {
-        @Override
-        protected void onHandle(Handle handle) {
-          handleResolver.requireResolvable(handle);
-        }
-      }.writeValue(value);
-      return output.toByteArray();
+      ValueWriter writer =
+          new ValueWriter(output, codeResolver) {
+            @Override
+            protected void onHandle(Handle handle) {
+              handleResolver.requireResolvable(handle);
+            }
+          };
+      return writeAndCheck(writer, value);
     }
   }
 
@@ -61,8 +63,8 @@ public final class ValueCodec {
   public CodedValue encodeAndClassify(@Nullable Object value) {
     try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
       ValueWriter writer = new ValueWriter(output, codeResolver);
-      writer.writeValue(value);
-      return new CodedValue(value, output.toByteArray(), writer.isPlain, List.of());
+      byte[] bytes = writeAndCheck(writer, value);
+      return new CodedValue(value, bytes, writer.isPlain, List.of());
     }
   }
 
@@ -75,9 +77,19 @@ public final class ValueCodec {
       int previousLength = previous.bytes().length;
       output.reserve(Math.min(previousLength + previousLength / 64, Limits.MAX_VALUE_BYTES));
       IncrementalWriter writer = new IncrementalWriter(output, codeResolver, previous);
-      writer.writeValue(value);
-      return new CodedValue(value, output.toByteArray(), writer.isPlain, writer.getFragments());
+      byte[] bytes = writeAndCheck(writer, value);
+      return new CodedValue(value, bytes, writer.isPlain, writer.getFragments());
     }
+  }
+
+  private byte[] writeAndCheck(ValueWriter writer, @Nullable Object value) {
+    writer.checksRecords = true;
+    writer.writeValue(value);
+    byte[] bytes = writer.output.toByteArray();
+    if (writer.recordEndOffsets != null) {
+      new RecordChecker(bytes, writer.recordEndOffsets, handleResolver, codeResolver).checkValue();
+    }
+    return bytes;
   }
 
   /**

@@ -11,11 +11,11 @@ import clojure.lang.Keyword;
 import clojure.lang.LazilyPersistentVector;
 import clojure.lang.MapEntry;
 import clojure.lang.PersistentArrayMap;
+import clojure.lang.PersistentHashMap;
 import clojure.lang.PersistentList;
 import clojure.lang.PersistentQueue;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
-import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,10 +24,13 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.wire.MalformedDataException;
@@ -60,16 +63,21 @@ public class ValueReader {
   /** Whether the current value is part of a key that a custom comparator orders. */
   boolean isInSortedKey;
 
-  /** Whether each {@link ConstructorGuard} checks shared arguments after every call. */
-  boolean checksEveryConstructorCall;
+  /** See {@link #decodeWithRetry}. */
+  boolean keepsUncheckedRecordsGeneric;
 
-  /** The reader whose input contains this one's, and which guards the constructors of both. */
-  protected @Nullable ValueReader enclosingReader;
+  /** The mutable objects as they were decoded, once {@link #startSnapshots} has been called. */
+  private @Nullable List<MutableSnapshot> snapshots;
+
+  /** How many records had a field that the reader's version cannot hold, and the last of them. */
+  private int unheldRecordCount;
+
+  private String unheldRecordName = "";
 
   private Map<String, RecordLayout> genericLayouts = Map.of();
-  private @Nullable IdentityHashMap<Object, Supplier<GenericRecord>> storedVersions;
+
   private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
-  private Map<Constructor<?>, ConstructorGuard> constructorGuards = Map.of();
+
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordType.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
@@ -101,27 +109,37 @@ public class ValueReader {
   }
 
   /**
-   * Applies {@code decoder} to a reader from {@code readerFactory}. After a record constructor's
-   * write that {@link ConstructorGuard} found too late, a second reader decodes the input again,
-   * and undoes each write at once.
+   * Applies {@code decoder} to a reader from {@code readerFactory}. If the constructor of a record
+   * that no writer has checked modifies a part of the value, a second reader decodes all such
+   * records as generic ones, which have the stored content.
    */
-  public static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
+  static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
       Supplier<R> readerFactory, Function<R, T> decoder) {
     R reader = readerFactory.get();
-    try {
-      return decoder.apply(reader);
-    } catch (RuntimeException e) {
-      if (!reader.hasLateWrite()) {
-        throw e;
-      }
+    T result = decoder.apply(reader);
+    if (!reader.hasModifiedSnapshot()) {
+      return result;
     }
     reader = readerFactory.get();
-    reader.checksEveryConstructorCall = true;
+    reader.keepsUncheckedRecordsGeneric = true;
     return decoder.apply(reader);
   }
 
-  final boolean hasLateWrite() {
-    return constructorGuards.values().stream().anyMatch(ConstructorGuard::hasLateWrite);
+  /** Copies the mutable objects that have been read, and from now on each further one. */
+  final void startSnapshots() {
+    if (snapshots == null) {
+      snapshots =
+          Stream.of(sharedObjects, sharedDates)
+              .filter(Objects::nonNull)
+              .flatMap(List::stream)
+              .filter(value -> MutableSnapshot.isSupported(value) && !CollectionViews.isView(value))
+              .map(MutableSnapshot::new)
+              .collect(Collectors.toCollection(ArrayList::new));
+    }
+  }
+
+  final boolean hasModifiedSnapshot() {
+    return snapshots != null && snapshots.stream().anyMatch(MutableSnapshot::isModified);
   }
 
   /** Reads a value that spans the rest of the input. */
@@ -135,24 +153,6 @@ public class ValueReader {
     if (input.hasRemaining()) {
       throw new MalformedDataException("unexpected bytes from offset " + input.getOffset());
     }
-    if (constructorGuards.isEmpty()) {
-      return;
-    }
-    for (ConstructorGuard guard : constructorGuards.values()) {
-      guard.checkSharedArguments();
-      if (deferredTables != null) {
-        deferredTables.addFinalAction(guard::checkSharedArguments);
-      }
-    }
-  }
-
-  final ConstructorGuard getConstructorGuard(Constructor<?> constructor) {
-    if (enclosingReader != null) {
-      return enclosingReader.getConstructorGuard(constructor);
-    }
-    constructorGuards = constructorGuards.isEmpty() ? new HashMap<>() : constructorGuards;
-    return constructorGuards.computeIfAbsent(
-        constructor, key -> new ConstructorGuard(key, checksEveryConstructorCall));
   }
 
   /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */
@@ -227,6 +227,16 @@ public class ValueReader {
   /** Receives each array, date and Java collection once it is complete. */
   protected void onMutableValue(Object value) {}
 
+  /** Receives each further occurrence of an object with identity. */
+  void onRepeatedObject(Object value) {}
+
+  /**
+   * Receives each Java record whose class is present, with its alternating keys and values.
+   *
+   * @param record null if the class cannot hold {@code entries}
+   */
+  void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {}
+
   /** See {@link CodeResolver#requestClass}. */
   protected void requestClass(String name) {
     if (!JavaValues.isBuiltInName(name)) {
@@ -273,41 +283,24 @@ public class ValueReader {
   }
 
   /**
-   * Returns the collection that {@code factory} creates from {@code values}, with any {@link
-   * CollidingKeys} separated.
+   * Returns {@code collection}, which was built from {@code values}, unless that merged record
+   * keys.
    *
    * @throws MissingClassError if only the {@code equals} of an absent class tells two keys apart
    */
-  final Object buildWithAllKeys(
-      @Nullable Object[] values, boolean isMap, Function<@Nullable Object[], Object> factory) {
-    int valuesPerKey = isMap ? 2 : 1;
-    Object collection = factory.apply(values);
-    if (recordTypes == null || RT.count(collection) == values.length / valuesPerKey) {
+  final Object requireAllKeys(Object collection, @Nullable Object[] values, boolean isMap) {
+    if (recordTypes == null || RT.count(collection) == values.length / (isMap ? 2 : 1)) {
       return collection;
-    }
-    @Nullable Object[] separated =
-        new CollidingKeys(this)
-            .separateKeys(values, isMap, collection instanceof IPersistentCollection);
-    collection = factory.apply(separated);
-    if (genericJavaRecordName != null && RT.count(collection) < separated.length / valuesPerKey) {
+    } else if (genericJavaRecordName != null) {
       throw new MissingClassError(genericJavaRecordName, "comparing the keys of a set or a map");
     }
-    return collection;
+    throw IncompatibleRecordException.forMergedKeys();
   }
 
-  /** Receives an instance of a record class that was converted from {@code storedVersion}. */
-  final void addConvertedRecord(Object record, Supplier<GenericRecord> storedVersion) {
-    convertedRecordCount++;
-    if (storedVersions == null) {
-      storedVersions = new IdentityHashMap<>(2);
-    }
-    storedVersions.put(record, storedVersion);
-  }
-
-  /** Returns what {@link #addConvertedRecord} received for {@code record}, or else the record. */
-  final Object getStoredVersion(Object record) {
-    Supplier<GenericRecord> version = storedVersions == null ? null : storedVersions.get(record);
-    return version == null ? record : version.get();
+  /** Receives a record with a stored field that the reader's version of its class cannot hold. */
+  final void addUnheldRecord(RecordDescriptor stored) {
+    unheldRecordCount++;
+    unheldRecordName = stored.name();
   }
 
   @Nullable RecordLayout findRecordLayout(String name) {
@@ -375,7 +368,7 @@ public class ValueReader {
     }
     return switch (tag) {
       case Tags.ARRAY_MAP -> readArrayMap();
-      case Tags.HASH_MAP -> readHashMap();
+      case Tags.HASH_MAP -> readHashTable(/* isMap= */ true);
       case Tags.VECTOR -> LazilyPersistentVector.createOwning(readElements());
       case Tags.HANDLE -> readHandle();
       case Tags.SYMBOL -> readSymbol();
@@ -388,7 +381,7 @@ public class ValueReader {
         yield scalar instanceof Date ? addSharedDate(reportMutable(scalar)) : scalar;
       }
       case Tags.BYTES -> addSharedObject(reportMutable(input.readBytes()));
-      case Tags.HASH_SET -> readHashSet();
+      case Tags.HASH_SET -> readHashTable(/* isMap= */ false);
       case Tags.SORTED_MAP, Tags.SORTED_SET -> readSorted(tag == Tags.SORTED_MAP);
       case Tags.PRIMITIVE_VECTOR -> readPrimitiveVector();
       case Tags.MAP_ENTRY -> MapEntry.create(readValue(), readValue());
@@ -438,6 +431,7 @@ public class ValueReader {
     if (objects == null || index < 0 || index >= objects.size()) {
       throw new MalformedDataException("the value has no shared object " + index);
     }
+    onRepeatedObject(objects.get(index));
     return objects.get(index);
   }
 
@@ -454,6 +448,9 @@ public class ValueReader {
 
   private Object reportMutable(Object value) {
     isPlain = false;
+    if (snapshots != null) {
+      snapshots.add(new MutableSnapshot(value));
+    }
     onMutableValue(value);
     return value;
   }
@@ -559,46 +556,30 @@ public class ValueReader {
   }
 
   private Object readArrayMap() {
-    int previousCount = convertedRecordCount;
-    @Nullable Object[] entries = readValues(readCount(2));
-    boolean mayCollide =
-        convertedRecordCount != previousCount
-            && deferredTables == null
-            && hasCompositeKey(entries, /* isMap= */ true);
-    return new PersistentArrayMap(
-        mayCollide
-            ? new CollidingKeys(this)
-                .separateKeys(entries, /* isMap= */ true, /* usesEquiv= */ true)
-            : entries);
-  }
-
-  private Object readHashMap() {
     int previousCount = shippedValueCount;
-    @Nullable Object[] entries = readValues(readCount(2));
-    try {
-      return buildWithAllKeys(
-          entries,
-          /* isMap= */ true,
-          values ->
-              HashMapBuilder.buildMap(
-                  values, findDeferral(values, /* isMap= */ true, previousCount)));
-    } catch (ArithmeticException | ClassCastException e) {
-      throw new MalformedDataException("a map key cannot be hashed", e);
+    @Nullable Object[] entries = readEntries(readCount(2), /* isMap= */ true);
+    if (shippedValueCount != previousCount
+        && recordTypes != null
+        && deferredTables == null
+        && entries.length > 2
+        && hasCompositeKey(entries, /* isMap= */ true)) {
+      requireAllKeys(PersistentHashMap.create(entries), entries, /* isMap= */ true);
     }
+    return new PersistentArrayMap(entries);
   }
 
-  private Object readHashSet() {
+  private Object readHashTable(boolean isMap) {
     int previousCount = shippedValueCount;
-    @Nullable Object[] elements = readElements();
+    @Nullable Object[] values = readEntries(readCount(isMap ? 2 : 1), isMap);
+    DeferredTables deferral = findDeferral(values, isMap, previousCount);
     try {
-      return buildWithAllKeys(
-          elements,
-          /* isMap= */ false,
-          values ->
-              HashMapBuilder.buildSet(
-                  values, findDeferral(values, /* isMap= */ false, previousCount)));
+      Object table =
+          isMap
+              ? HashMapBuilder.buildMap(values, deferral)
+              : HashMapBuilder.buildSet(values, deferral);
+      return requireAllKeys(table, values, isMap);
     } catch (ArithmeticException | ClassCastException e) {
-      throw new MalformedDataException("a set element cannot be hashed", e);
+      throw new MalformedDataException("a map key or a set element cannot be hashed", e);
     }
   }
 
@@ -617,20 +598,43 @@ public class ValueReader {
         return SortedCollectionBuilder.buildCollection(comparator, values, isMap);
       }
       return SortedCollectionBuilder.buildCollection(
-          comparator, SortedCollectionBuilder.sortEntries(comparator, values, isMap), isMap);
+          comparator, sortEntries(comparator, values, isMap), isMap);
+    } catch (IncompatibleRecordException e) {
+      throw e;
     } catch (RuntimeException e) {
       throw new MalformedDataException("the keys of a sorted collection are not comparable", e);
     }
   }
 
+  /** Reads the {@code count} values of a set, or the alternating keys and values of a map. */
+  private @Nullable Object[] readEntries(int count, boolean isMap) {
+    @Nullable Object[] values = new Object[count];
+    for (int index = 0; index < count; index++) {
+      values[index] = readKey();
+      if (isMap) {
+        values[++index] = readValue();
+      }
+    }
+    return values;
+  }
+
+  private @Nullable Object readKey() {
+    int previousCount = unheldRecordCount;
+    Object key = readValue();
+    if (unheldRecordCount != previousCount) {
+      throw IncompatibleRecordException.forUnheldField(unheldRecordName);
+    }
+    return key;
+  }
+
   /**
-   * Reads {@code count} values, which for a map alternate keys and values. If a key has a record of
-   * another version, a non-null {@code comparator} sorts them again.
+   * As {@link #readEntries(int, boolean)}. If a key has a record of another version, a non-null
+   * {@code comparator} sorts the entries again.
    */
   final @Nullable Object[] readEntries(
       int count, boolean isMap, @Nullable Comparator<Object> comparator) {
     if (comparator == null) {
-      return readValues(count);
+      return readEntries(count, isMap);
     }
     @Nullable Object[] values = new Object[count];
     boolean wasInSortedKey = isInSortedKey;
@@ -639,18 +643,30 @@ public class ValueReader {
       boolean isKey = !isMap || index % 2 == 0;
       int previousCount = convertedRecordCount;
       isInSortedKey = wasInSortedKey || isKey;
-      values[index] = readValue();
+      values[index] = isKey ? readKey() : readValue();
       hasConvertedKey |= isKey && convertedRecordCount != previousCount;
     }
     isInSortedKey = wasInSortedKey;
     try {
       return hasConvertedKey && deferredTables == null
-          ? SortedCollectionBuilder.sortEntries(comparator, values, isMap)
+          ? sortEntries(comparator, values, isMap)
           : values;
+    } catch (IncompatibleRecordException e) {
+      throw e;
     } catch (RuntimeException e) {
       // The collection stays readable, and a lookup reports the failure.
       return values;
     }
+  }
+
+  /** Returns {@code values} in ascending order of keys, unless that merges record keys. */
+  final @Nullable Object[] sortEntries(
+      Comparator<Object> comparator, @Nullable Object[] values, boolean isMap) {
+    @Nullable Object[] sorted = SortedCollectionBuilder.sortEntries(comparator, values, isMap);
+    if (recordTypes != null && !SortedCollectionBuilder.isAscending(comparator, sorted, isMap)) {
+      throw IncompatibleRecordException.forMergedKeys();
+    }
+    return sorted;
   }
 
   /** Returns null for the default order. */

@@ -21,7 +21,7 @@ import clojure.lang.Symbol;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
@@ -48,16 +48,18 @@ public class ValueWriter {
   int depth;
   int largeObjectCount;
 
-  /** The record field being written, if the record's constructor restores its comparator. */
-  @Nullable Object rebuiltWrapper;
+  /** Whether the caller passes the result to a {@link RecordChecker}. */
+  boolean checksRecords;
+
+  /** The argument of that checker, or null if the value needs none. */
+  @Nullable BitSet recordEndOffsets;
 
   private @Nullable IdentityHashMap<SnapshotGraph, Boolean> modificationsBySnapshots;
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
   private @Nullable SharedObjects sharedDates;
-  private @Nullable LinkedViews linkedViews;
-  private @Nullable Object rootValue;
+  private @Nullable CollectionAliases aliases;
 
   private final AFn entryWriter =
       new AFn() {
@@ -88,9 +90,7 @@ public class ValueWriter {
       output.writeByte(Tags.DOUBLE);
       output.writeFixedLong(Double.doubleToRawLongBits(number));
     } else {
-      if (depth == 0 && rootValue == null) {
-        rootValue = value;
-      }
+
       checkDepth(++depth);
       writeComposite(value);
       depth--;
@@ -135,16 +135,6 @@ public class ValueWriter {
     Iterable<?> keys =
         collection instanceof Map<?, ?> map ? map.keySet() : (Iterable<?>) collection;
     writeStoredComparator(codeResolver.encodeComparator(comparator, keys));
-  }
-
-  /** Returns the outermost values, in which a view looks for its source. */
-  protected List<?> listRootValues() {
-    return Collections.singletonList(rootValue);
-  }
-
-  /** Returns the values that {@link #writeExtension} writes as the fields of {@code instance}. */
-  protected List<?> listFieldValues(Object instance) {
-    return List.of();
   }
 
   protected void onQualifiedKeyword(Keyword keyword) {}
@@ -210,6 +200,13 @@ public class ValueWriter {
 
   @Nullable ISeq realizeSequence(ISeq sequence) {
     return sequence.seq();
+  }
+
+  final void markRecordEnd() {
+    if (recordEndOffsets == null) {
+      recordEndOffsets = new BitSet();
+    }
+    recordEndOffsets.set(output.getSize());
   }
 
   final List<RecordDescriptor> getRecordDescriptors() {
@@ -305,14 +302,15 @@ public class ValueWriter {
         Exceptions.writeException(this, (Throwable) value);
       }
       case ARRAY -> JavaValues.writeArray(this, value);
-      default -> {
-        LinkedViews views = CollectionViews.isView(identity) ? findLinkedViews() : null;
-        if (views == null || !views.writeView(identity)) {
-          JavaCollections.writeCollection(this, value);
-        }
-      }
+      default -> JavaCollections.writeCollection(this, value);
     }
     sharedObjects.addObject(identity);
+    boolean canHaveView =
+        kind == ValueKind.ARRAY
+            || (kind == ValueKind.JAVA_COLLECTION && JavaCollections.hasIdentity(identity));
+    if (index < 0 && canHaveView && checksAliases()) {
+      getAliases().addObject(value, identity);
+    }
   }
 
   /**
@@ -320,19 +318,20 @@ public class ValueWriter {
    * {@code backing} collection. Otherwise it decodes as a copy, as an immutable one does.
    */
   private boolean isSharedCollection(Object collection, Object backing) {
-    if (!JavaCollections.hasIdentity(backing)) {
-      return false;
-    }
-    LinkedViews views = JavaCollections.hasIdentity(collection) ? null : findLinkedViews();
-    return views == null || views.isModifiable(backing);
+    return JavaCollections.hasIdentity(backing)
+        && getAliases().isSharedOccurrence(collection, backing);
   }
 
-  /** Returns null if this writer does not search its value, and so writes each view as a copy. */
-  @Nullable LinkedViews findLinkedViews() {
-    if (linkedViews == null) {
-      linkedViews = new LinkedViews(this);
+  /** Returns whether this writer refuses what {@link CollectionAliases} finds. */
+  boolean checksAliases() {
+    return true;
+  }
+
+  private CollectionAliases getAliases() {
+    if (aliases == null) {
+      aliases = new CollectionAliases();
     }
-    return linkedViews;
+    return aliases;
   }
 
   /** A subvec of a {@code vector-of} converts the elements that are added, as its source does. */

@@ -1,7 +1,7 @@
 package lockstep.wire;
 
 /** Bytes from a socket or a file do not follow the format that their reader expects. */
-public final class MalformedDataException extends RuntimeException {
+public class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

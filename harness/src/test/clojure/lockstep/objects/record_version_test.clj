@@ -2,7 +2,7 @@
   "A stored record is the same value on a server as in the caller, whichever version of its class wrote it."
   (:require [clojure.test :refer [are deftest is testing use-fixtures]]
             [lockstep.core :as ls]
-            [lockstep.objects.fixture :as fixture :refer [catch-exception create-atom]]))
+            [lockstep.objects.fixture :as fixture :refer [catch-error-type catch-exception create-atom]]))
 
 (set! *warn-on-reflection* true)
 
@@ -86,10 +86,8 @@
 
 (deftest stored-functions-see-a-zero-that-the-caller-has-no-field-for
   (let [parcels (mapv (define-parcel '[id ^long priority]) (for [id (range -2 3)] {:id id :priority id}))
-        queue (create-atom (apply sorted-set-by #(compare (:priority %1) (:priority %2)) parcels))
         van (create-atom {:parcels parcels} :validator (fn [van] (every? #(< (:priority %) 10) (:parcels van))))]
     (define-parcel '[id])
-    (is (= (range -2 3) (remove-all-in-order queue)))
     (is (= 1 (:trip-count (swap! van assoc :trip-count 1))))
     (is (= 1 (:trip-count (reset! van @van))))))
 
@@ -109,14 +107,13 @@
       (swap! queue vary-meta assoc :field-count (count fields)))
     (is (= (range 10) (sort (remove-all-in-order queue))))))
 
-(deftest keys-that-conversion-makes-equal-keep-their-values
-  (doseq [initial-counts [{} (zipmap (range 9) (repeat 0))]
-          create-key [identity vector]
-          [old-fields new-fields] '[[[id] [id ^long shelf]] [[^long id] [^double id]]]]
-    (let [counts (create-atom initial-counts)]
-      (doseq [[fields quantity] [[new-fields 1000] [old-fields 100] [new-fields 10] [new-fields 1]]
-              :let [parcel ((define-parcel fields) (into {} (for [field fields]
-                                                              [(keyword field) (if (= 'double (:tag (meta field))) 0.0 0)])))]]
-        (swap! counts update (create-key parcel) (fnil + 0) quantity)
-        (is (compare-and-set! counts @counts @counts)))
-      (is (= [100 1011] (sort (filter pos? (vals @counts))))))))
+(deftest a-version-that-cannot-hold-a-key-is-refused
+  (doseq [create-table [#(hash-map % 1) #(array-map [%] 1) hash-set #(sorted-set-by (fn [a b] (compare (:id a) (:id b))) %)]
+          [old-fields new-fields values] '[[[id] [id ^long shelf] {:id 0 :shelf 0}]
+                                           [[id] [id note] {:id 0 :note "fragile"}]
+                                           [[^long id] [^double id] {:id 0.0}]]]
+    (let [table (create-atom (create-table ((define-parcel new-fields) values)))]
+      (define-parcel old-fields)
+      (is (= :lockstep/function-rejected (catch-error-type (swap! table vary-meta assoc :version 1))))
+      (is (thrown-with-msg? RuntimeException #"Parcel cannot hold" @table))
+      (is (= (create-table ((define-parcel new-fields) values)) @table)))))

@@ -7,10 +7,8 @@ import clojure.lang.PersistentTreeMap;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.text.Collator;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -18,9 +16,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
@@ -125,7 +121,7 @@ class JavaConstantsTest {
 
   record Manifest(String title, List<String> items) {
     Manifest {
-      title = "manifest " + title;
+      title = title.strip();
       items = List.copyOf(items);
     }
   }
@@ -139,19 +135,6 @@ class JavaConstantsTest {
       rates = Collections.unmodifiableMap(copy);
     }
   }
-
-  record ZoneTable(Map<String, List<Long>> zones) {
-    static final ZoneTable DEFAULT = new ZoneTable(Map.of("north", List.of(7L)));
-
-    ZoneTable {
-      Map<String, List<Long>> copy = new TreeMap<>(String::compareToIgnoreCase);
-      zones.forEach((name, codes) -> copy.put(name, new ArrayList<>(codes)));
-      zones = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  @SuppressWarnings("ArrayRecordComponent")
-  record Warehouse(byte[] image, List<Integer> visits) {}
 
   record Waypoint(int id, List<Integer> visits) {
     static final int LAST_ID = 1000;
@@ -233,9 +216,13 @@ class JavaConstantsTest {
   }
 
   private static void assertRefused(UpdateFunction<Object> function) {
-    assertThatThrownBy(() -> runShipped(0L, function))
+    assertRefused(0L, function, "other calls share");
+  }
+
+  private static void assertRefused(Object value, UpdateFunction<Object> function, String cause) {
+    assertThatThrownBy(() -> runShipped(value, function))
         .isInstanceOf(LockstepException.class)
-        .hasMessageContaining("other calls share");
+        .hasMessageContaining(cause);
   }
 
   @Test
@@ -361,13 +348,6 @@ class JavaConstantsTest {
   }
 
   @Test
-  void mapMayHoldItsOwnKeySet() {
-    Map<String, Object> row = new HashMap<>();
-    row.put("columns", row.keySet());
-    assertSameResult(List.of(row), rows -> rows);
-  }
-
-  @Test
   void methodThatChangesNoSharedDataIsAllowed() {
     assertSameResult(
         0L,
@@ -386,18 +366,18 @@ class JavaConstantsTest {
   }
 
   @Test
-  void storedRecordKeepsItsFields() {
-    assertSameResult(new DepotCode("A1"), code -> code);
-    assertSameResult(new DepotCode("A1"), code -> ((DepotCode) code).text());
-    assertSameResult(new Measurement(2, 2, 1, true, 'a'), measurement -> measurement);
-    assertSameResult(new Barcode("12"), barcode -> barcode);
-    assertSameResult(
-        new RoundTrip(new ArrayList<>(List.of("north")), List.of(new ArrayList<>())), trip -> trip);
-  }
-
-  @Test
-  void storedRecordKeepsTheCollectionsOfANestedRecord() {
-    assertSameResult(new Tour(List.of(new Itinerary(new ArrayList<>()))), tour -> tour);
+  void recordThatDecodingWouldChangeIsNotStored() {
+    for (Object record :
+        List.of(
+            new DepotCode("A1"),
+            new Measurement(2, 2, 1, true, 'a'),
+            new Barcode("12"),
+            new RoundTrip(new ArrayList<>(List.of("north")), List.of(new ArrayList<>())),
+            new Tour(List.of(new Itinerary(new ArrayList<>()))))) {
+      assertRefused(record, stored -> stored, "canonical constructor");
+      assertRefused(0L, unused -> record, "canonical constructor");
+    }
+    assertRefused(0L, unused -> new Barcode("12"), "canonical constructor");
   }
 
   @Test
@@ -406,6 +386,7 @@ class JavaConstantsTest {
     Manifest decoded = (Manifest) runShipped(manifest, value -> value);
     assertThat(decoded).isEqualTo(manifest);
     assertThat(decoded.items()).isUnmodifiable();
+    assertSameResult(List.of(manifest, manifest), value -> value);
   }
 
   @Test
@@ -415,76 +396,11 @@ class JavaConstantsTest {
   }
 
   @Test
-  void storedViewFollowsItsCollection() {
-    List<Long> numbers = new ArrayList<>(List.of(1L));
-    assertSameResult(List.of(numbers.subList(0, 1), numbers), JavaConstantsTest::clearFirstList);
-    List<Long> queue = new LinkedList<>(List.of(1L, 2L, 3L, 4L));
-    assertViewIsLinked(queue.subList(1, 4).subList(1, 2), queue);
-    Map<String, Long> fees = new HashMap<>(FEES);
-    assertViewIsLinked(fees.keySet(), fees);
-    TreeMap<Long, Long> prices = new TreeMap<>(Map.of(1L, 1L, 2L, 2L, 3L, 3L, 4L, 4L));
-    assertViewIsLinked(prices.subMap(1L, false, 3L, true).descendingKeySet(), prices);
-    TreeSet<Long> hours = new TreeSet<>(Set.of(1L, 2L, 3L, 4L));
-    assertViewIsLinked(hours.tailSet(3L), hours);
-    assertViewIsLinked(hours.headSet(4L, false).descendingSet(), hours);
-    String[] labels = {"a"};
-    assertSameResult(
-        List.of(Arrays.asList(labels), labels),
-        pair -> {
-          ((String[]) ((List<?>) pair).get(1))[0] = "b";
-          return ((List<?>) pair).get(0);
-        });
-  }
-
-  /** Stores both as captured locals, which a second call then changes through {@code view}. */
-  private static void assertViewIsLinked(Collection<?> view, Object source) {
-    AtomHandle<Object> atom = client.atom(UUID.randomUUID().toString());
-    atom.create(0L);
-    atom.update(unused -> List.of(view, source));
-    Object result = atom.update(JavaConstantsTest::removeFirstElement);
-    assertThat(result).hasToString(removeFirstElement(List.of(view, source)).toString());
-  }
-
-  private static Object removeFirstElement(Object collections) {
-    Iterator<?> iterator = ((Collection<?>) ((List<?>) collections).get(0)).iterator();
-    iterator.next();
-    iterator.remove();
-    return collections;
-  }
-
-  @Test
-  void recordKeepsTheComparatorThatItsConstructorSets() {
-    RateTable captured = new RateTable(Map.of("north", 8L));
-    assertSameResult("NORTH", zone -> captured.rates().get(zone));
-    assertSameResult("NORTH", zone -> RateTable.DEFAULT.rates().get(zone));
-    assertSameResult(captured, table -> ((RateTable) table).rates().get("NORTH"));
-  }
-
-  @Test
-  void recordThatCopiesItsElementsKeepsItsComparator() {
-    ZoneTable captured = new ZoneTable(Map.of("north", List.of(5L)));
-    assertSameResult("NORTH", zone -> captured.zones().get(zone));
-    assertSameResult("NORTH", zone -> ZoneTable.DEFAULT.zones().get(zone));
-    assertThatThrownBy(() -> runShipped("NORTH", zone -> captured.zones().get(zone).add(1L)))
-        .isInstanceOf(LockstepException.class);
-    assertThatThrownBy(
-            () -> runShipped("NORTH", zone -> ZoneTable.DEFAULT.zones().get(zone).add(1L)))
-        .isInstanceOf(LockstepException.class);
-  }
-
-  @Test
-  void largeArgumentOfAnotherRecordDoesNotDelayTheUndoOfAWrite() {
-    List<Integer> visits = new ArrayList<>();
-    Waypoint last = new Waypoint(Waypoint.LAST_ID, visits);
-    assertSameResult(
-        List.of(
-            new Warehouse(new byte[300_000], visits),
-            last,
-            new HashSet<>(List.of(new Waypoint(1, visits)))),
-        value -> {
-          Set<?> waypoints = (Set<?>) ((List<?>) value).get(2);
-          return waypoints.contains(waypoints.iterator().next());
-        });
+  void functionThatStoresAViewWithItsCollectionIsRefused() {
+    assertRefused(
+        new ArrayList<>(WEIGHTS),
+        list -> List.of(list, ((List<?>) list).subList(0, 1)),
+        "copy the view");
   }
 
   private static List<Waypoint> createWaypointsWithSharedVisits() {
@@ -501,31 +417,10 @@ class JavaConstantsTest {
   }
 
   @Test
-  void lateWriteToALargeSharedArgumentOfACallIsUndone() {
+  void recordsOfACallAndOfAConstantAreCopiedWithoutTheirConstructor() {
     List<Waypoint> waypoints = createWaypointsWithSharedVisits();
     assertSameResult(0L, unused -> waypoints.get(0).visits().size());
-  }
-
-  @Test
-  void lateWriteToALargeSharedArgumentOfAConstantIsRefused() {
-    assertThatThrownBy(() -> runShipped(0L, unused -> Timetable.WAYPOINTS.size()))
-        .isInstanceOf(LockstepException.class)
-        .hasMessageContaining("Waypoint modifies");
-  }
-
-  @Test
-  void lateWriteToALargeSharedArgumentOfAStoredValueIsUndone() {
-    List<Waypoint> waypoints = createWaypointsWithSharedVisits();
-    Set<Waypoint> hashedAfterWrite = Set.of(waypoints.get(0));
-    List<Object> value = List.of(waypoints, hashedAfterWrite);
-    UpdateFunction<Object> inspect =
-        stored -> {
-          Waypoint first = (Waypoint) ((List<?>) ((List<?>) stored).get(0)).get(0);
-          return List.of(
-              first.visits().size(), ((Set<?>) ((List<?>) stored).get(1)).contains(first));
-        };
-    assertSameResult(value, inspect);
-    assertThat(inspect.apply(runShipped(value, stored -> stored))).isEqualTo(inspect.apply(value));
+    assertSameResult(0L, unused -> Timetable.WAYPOINTS.get(0).visits().size());
   }
 
   record Parcel(int id, Set<Integer> pendingIds) {
@@ -535,150 +430,35 @@ class JavaConstantsTest {
   }
 
   @Test
-  void updateThatCausesALateWriteLeavesAReadableValue() {
+  void updateThatAConstructorWouldUndoIsRefused() {
     Set<Integer> pendingIds = new HashSet<>();
     AtomHandle<List<Parcel>> atom = client.atom(UUID.randomUUID().toString());
     atom.create(IntStream.range(0, 600).mapToObj(id -> new Parcel(id, pendingIds)).toList());
-    for (int removedId : List.of(599, 598)) {
-      atom.update(
-          parcels -> {
-            parcels.get(0).pendingIds().remove(removedId);
-            return parcels;
-          });
-      assertThat(atom.getValue().get(0).pendingIds()).hasSize(removedId).doesNotContain(removedId);
-    }
-  }
-
-  record ArrayHeaders(Map<String, String[]> values) implements Serializable {
-    ArrayHeaders {
-      Map<String, String[]> copy = new TreeMap<>(String::compareToIgnoreCase);
-      values.forEach((name, array) -> copy.put(name, array.clone()));
-      values = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  @Test
-  void recordThatClonesArraysKeepsItsComparator() {
-    assertSameResult(
-        new ArrayHeaders(Map.of("Accept", new String[] {"text"})),
-        value -> ((ArrayHeaders) value).values().containsKey("ACCEPT"));
-  }
-
-  record DeepCopies(Map<String, Object> values, Set<byte[]> digests) {
-    DeepCopies {
-      Map<String, Object> valueCopies = new TreeMap<>(String::compareToIgnoreCase);
-      values.forEach((name, value) -> valueCopies.put(name, copyValue(value)));
-      values = Collections.unmodifiableMap(valueCopies);
-      Set<byte[]> digestCopies = new TreeSet<>((left, right) -> left[0] - right[0]);
-      digests.forEach(digest -> digestCopies.add(digest.clone()));
-      digests = Collections.unmodifiableSet(digestCopies);
-    }
-
-    private static Object copyValue(Object value) {
-      if (value instanceof Map<?, ?> map) {
-        Map<Object, Object> copy = new HashMap<>();
-        map.forEach((key, element) -> copy.put(key, copyValue(element)));
-        return Collections.unmodifiableMap(copy);
-      }
-      return value instanceof byte[] bytes
-          ? bytes.clone()
-          : new ArrayDeque<>((Collection<?>) value);
-    }
-
-    List<Boolean> findKeys() {
-      return List.of(values.containsKey("NORTH"), digests.contains(new byte[] {1}));
-    }
-  }
-
-  @Test
-  void recordThatCopiesElementsWithoutEqualsKeepsItsComparators() {
-    for (Object element :
-        List.of(new byte[] {2}, List.of(1L), Map.of("a", new byte[] {2}, "b", new byte[] {3}))) {
-      DeepCopies record = new DeepCopies(Map.of("north", element), Set.of(new byte[] {1}));
-      assertSameResult(record, stored -> ((DeepCopies) stored).findKeys());
-      assertSameResult(0L, unused -> record.findKeys());
-      assertThat(((DeepCopies) runShipped(record, stored -> stored)).findKeys()).containsOnly(true);
-    }
-    ArrayHeaders captured = new ArrayHeaders(Map.of("Accept", new String[] {"text"}));
-    assertThatThrownBy(() -> runShipped("ACCEPT", name -> captured.values().get(name)[0] = "xml"))
-        .isInstanceOf(LockstepException.class);
-  }
-
-  record ReversedDigests(Map<String, byte[]> digests) {
-    ReversedDigests {
-      Map<String, byte[]> original = digests;
-      List<String> names = new ArrayList<>(original.keySet());
-      Collections.reverse(names);
-      Map<String, byte[]> copy = new LinkedHashMap<>();
-      names.forEach(name -> copy.put(name, original.get(name).clone()));
-      digests = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  @Test
-  void storedRecordKeepsAnUnmodifiableCopyOfArraysInAnotherOrder() {
-    AtomHandle<ReversedDigests> atom = client.atom(UUID.randomUUID().toString());
-    atom.create(new ReversedDigests(Map.of("a", new byte[] {1}, "b", new byte[] {2})));
-    Map<String, byte[]> digests = atom.getValue().digests();
-    assertThat(digests.get("b")).containsExactly(2);
-    assertThatThrownBy(digests::clear).isInstanceOf(UnsupportedOperationException.class);
-  }
-
-  record DoubledRates(Map<String, Long> rates) {
-    DoubledRates {
-      Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
-      rates.forEach((zone, rate) -> copy.put(zone, 2 * rate));
-      rates = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  @Test
-  void recordThatChangesTheValuesOfASortedMapKeepsThemAndItsComparator() {
-    DoubledRates record = new DoubledRates(Map.of("north", 1L));
-    assertSameResult(record, stored -> ((DoubledRates) stored).rates().get("NORTH"));
-    assertSameResult("NORTH", zone -> record.rates().get(zone));
-    assertThat(((DoubledRates) runShipped(record, stored -> stored)).rates().get("NORTH"))
-        .isEqualTo(2L);
-  }
-
-  record NumberedHops(Map<String, Long> hops) {
-    NumberedHops {
-      Map<String, Long> copy = new TreeMap<>(String::compareToIgnoreCase);
-      copy.putAll(hops);
-      copy.put("hop-" + hops.size(), 1L);
-      hops = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  record NegatedRanking(Map<String, Long> scores) {
-    NegatedRanking {
-      Map<String, Long> negated = new HashMap<>();
-      scores.forEach((name, score) -> negated.put(name, -score));
-      Map<String, Long> copy = new TreeMap<>(Comparator.comparing(negated::get));
-      copy.putAll(negated);
-      scores = Collections.unmodifiableMap(copy);
-    }
-  }
-
-  @Test
-  void recordIsRefusedIfItsConstructorChangesTheKeysOrTheOrderOfASortedMap() {
-    Map<String, Long> map = Map.of("north", 1L, "south", 2L);
-    for (Object record : List.of(new NumberedHops(map), new NegatedRanking(map))) {
-      assertThatThrownBy(() -> runShipped(record, stored -> stored))
-          .isInstanceOf(LockstepException.class)
-          .hasMessageContaining("the comparator of a sorted collection");
-    }
+    assertThatThrownBy(
+            () ->
+                atom.update(
+                    parcels -> {
+                      parcels.get(0).pendingIds().remove(599);
+                      return parcels;
+                    }))
+        .isInstanceOf(LockstepException.class)
+        .hasMessageContaining("modifies an argument");
+    assertThat(atom.getValue().get(0).pendingIds()).hasSize(600);
   }
 
   @SuppressWarnings("ArrayRecordComponent")
   record Photo(byte[] image) {}
 
   record PhotoCopies(Map<String, Photo> photos, Set<Pattern> patterns) {
+    static final Comparator<Pattern> PATTERN_ORDER =
+        (Comparator<Pattern> & Serializable)
+            (left, right) -> left.pattern().compareTo(right.pattern());
+
     PhotoCopies {
-      Map<String, Photo> photoCopies = new TreeMap<>(String::compareToIgnoreCase);
+      Map<String, Photo> photoCopies = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       photos.forEach((name, photo) -> photoCopies.put(name, new Photo(photo.image().clone())));
       photos = Collections.unmodifiableMap(photoCopies);
-      Set<Pattern> patternCopies = new TreeSet<>(Comparator.comparing(Pattern::pattern));
+      Set<Pattern> patternCopies = new TreeSet<>(PATTERN_ORDER);
       patterns.forEach(pattern -> patternCopies.add(Pattern.compile(pattern.pattern())));
       patterns = Collections.unmodifiableSet(patternCopies);
     }
@@ -817,59 +597,6 @@ class JavaConstantsTest {
   }
 
   @Test
-  void overlappingViewsFollowEachOther() {
-    TreeSet<Long> hours = new TreeSet<>(HOURS);
-    assertSameResult(
-        List.of(hours.headSet(5L), hours.headSet(9L)), JavaConstantsTest::removeFirstElement);
-    TreeSet<Long> minutes = new TreeSet<>(Comparator.reverseOrder());
-    minutes.addAll(List.of(1L, 2L, 3L, 4L));
-    assertViewIsLinked(minutes.tailSet(3L, true), minutes.headSet(3L, true).descendingSet());
-    TreeMap<Long, Object> prices =
-        new TreeMap<>(Map.of(1L, new Object(), 2L, 2L, 3L, 3L, 4L, new Object()));
-    assertViewIsLinked(prices.tailMap(3L).keySet(), prices.subMap(2L, 4L));
-    assertViewIsLinked(prices.descendingKeySet(), prices.keySet());
-  }
-
-  @SuppressWarnings("unchecked")
-  private static Object replaceInFirstList(Object lists) {
-    ((List<List<Object>>) lists).get(0).set(1, 0L);
-    return lists.toString();
-  }
-
-  @Test
-  void overlappingListsShareOnlyTheirOwnElements() {
-    List<Object> list = new ArrayList<>(List.of(new Object(), 1L, 2L, 3L, new Object(), 5L));
-    assertSameResult(
-        List.of(
-            list.subList(1, 3),
-            Collections.unmodifiableList(list.subList(2, 4)),
-            list.subList(5, 6)),
-        JavaConstantsTest::replaceInFirstList);
-    Long[] numbers = {1L, 2L};
-    assertSameResult(
-        List.of(Arrays.asList(numbers), Arrays.asList(numbers)),
-        JavaConstantsTest::replaceInFirstList);
-    Long[] digits = {1L, 2L};
-    assertSameResult(
-        List.of(Arrays.asList(digits), Arrays.asList(digits).subList(1, 2)),
-        JavaConstantsTest::replaceInFirstList);
-  }
-
-  @Test
-  void disjointOrUnmodifiableViewsAreCopies() {
-    List<Long> list = new ArrayList<>(List.of(1L, 2L));
-    List<Long> wrapper = Collections.unmodifiableList(list);
-    List<Long> immutable = List.copyOf(list);
-    for (Object views :
-        List.of(
-            List.of(list.subList(0, 1), list.subList(1, 2)),
-            List.of(wrapper.subList(0, 2), wrapper.subList(1, 2)),
-            List.of(immutable.subList(0, 2), immutable.subList(1, 2)))) {
-      assertThat(runShipped(views, JavaConstantsTest::clearFirstList)).hasToString("[[], [2]]");
-    }
-  }
-
-  @Test
   void wrapperKeepsASerializableLambda() {
     assertWrapperIgnoresCase((Comparator<String> & Serializable) String::compareToIgnoreCase);
   }
@@ -891,7 +618,7 @@ class JavaConstantsTest {
               Collections.synchronizedMap(wrapper),
               Collections.unmodifiableSet(rates.keySet()),
               new RateHolder(wrapper),
-              List.of(RateTable.DEFAULT, RateTable.DEFAULT.rates()))) {
+              RateTable.DEFAULT)) {
         assertThatThrownBy(() -> runShipped(value, stored -> stored))
             .isInstanceOf(LockstepException.class)
             .hasMessageContaining("the comparator of a sorted collection");

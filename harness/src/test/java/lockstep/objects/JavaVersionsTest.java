@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that share values, although they have other versions of the classes, or none. */
 class JavaVersionsTest {
@@ -141,8 +140,12 @@ class JavaVersionsTest {
     return compileVersions(
         """
         state.create(Map.of());
-        state.updateVoid(map -> { map.put(new Key(), (int) map.getOrDefault(new Key(), 0) + 1); return map; });
-        System.out.println(state.getValue().values());
+        try {
+          state.updateVoid(map -> { map.put(new Key(), (int) map.getOrDefault(new Key(), 0) + 1); return map; });
+          System.out.println(state.getValue().values());
+        } catch (LockstepException e) {
+          System.out.println(e.getType());
+        }
         """,
         keyDeclarations);
   }
@@ -189,21 +192,19 @@ class JavaVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an older version adds a second entry for a key whose added field has a default",
-      withExceptions = AssertionError.class)
-  void olderVersionFindsAKeyWhoseAddedFieldHasItsDefault() throws Exception {
-    assertThat(runVersions(compileCountersWithAddedDefault(), 1, 0)).containsExactly("[1]", "[2]");
+  void olderVersionIsRefusedAMapWhoseKeyHasAnAddedField() throws Exception {
+    assertThat(runVersions(compileCountersWithAddedDefault(), 1, 0, 1))
+        .containsExactly("[1]", "FUNCTION_REJECTED", "[2]");
   }
 
   @Test
-  void keysThatConversionMakesEqualKeepTheirValues() throws Exception {
-    assertThat(runVersions(compileCountersWithAddedDefault(), 1, 0, 1, 0))
-        .containsExactly("[1]", "[1, 1]", "[2, 1]", "[2, 2]");
+  void versionsShareAKeyThatTheOlderOneStored() throws Exception {
+    assertThat(runVersions(compileCountersWithAddedDefault(), 0, 1, 0))
+        .containsExactly("[1]", "[2]", "[3]");
   }
 
   @Test
-  void versionWithACoarserEqualityKeepsAllElements() throws Exception {
+  void versionWithACoarserEqualityIsRefused() throws Exception {
     List<JavaProgram> programs =
         compileVersions(
             """
@@ -212,8 +213,12 @@ class JavaVersionsTest {
                 "hashed", new HashSet<>(stops),
                 "sorted", new TreeSet<>(stops),
                 "persistent", clojure.lang.PersistentTreeSet.create(clojure.lang.RT.seq(stops))));
-            state.update(map -> new HashMap<>(map)).values()
-                .forEach(set -> System.out.print(((Set<?>) set).size()));
+            try {
+              state.update(map -> new HashMap<>(map)).values()
+                  .forEach(set -> System.out.print(((Set<?>) set).size()));
+            } catch (LockstepException e) {
+              System.out.print(e.getType());
+            }
             """,
             """
             record Stop(int id, int rank) implements Comparable<Stop> {
@@ -227,7 +232,7 @@ class JavaVersionsTest {
               public int compareTo(Stop other) { return rank != other.rank ? rank - other.rank : id - other.id; }
             }
             """);
-    assertThat(runVersions(programs, 1, 0, 1)).containsOnly("222");
+    assertThat(runVersions(programs, 1, 0, 1)).containsExactly("222", "FUNCTION_REJECTED", "222");
   }
 
   private List<JavaProgram> compileDrivers(String addedField, String defaultValue, String change)

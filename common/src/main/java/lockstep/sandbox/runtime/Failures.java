@@ -11,6 +11,7 @@ import lockstep.function.verifier.VerificationException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.SandboxError;
+import lockstep.value.IncompatibleRecordException;
 import lockstep.value.MissingClassError;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -60,7 +61,9 @@ final class Failures {
     if (thrown instanceof ValueLimitException) {
       return createFailure(FailureKind.LIMIT_EXCEEDED, String.valueOf(thrown.getMessage()));
     }
-    if (thrown instanceof VerificationException || thrown instanceof UnencodableValueException) {
+    if (thrown instanceof VerificationException
+        || thrown instanceof UnencodableValueException
+        || thrown instanceof IncompatibleRecordException) {
       return createFailure(FailureKind.FUNCTION_REJECTED, String.valueOf(thrown.getMessage()));
     }
     if (thrown instanceof MalformedDataException) {

@@ -1,0 +1,33 @@
+# A record's constructor runs once, and a write checks it
+
+## Problem
+
+Up to 0.3, decoding ran a Java record's canonical constructor and then undid whatever it had changed: in its fields, through the JDK's
+internal `Unsafe`, and in its arguments, through snapshots. Keys that another version made equal were kept apart as generic records. Each fix
+found a further case. Four remained: an older version added a second entry for one key, a constructor's copy split a shared collection, a nested
+sorted map lost its comparator, and 8,000 records that shared a modified collection took quadratic time.
+
+## Decision
+
+The constructor's result counts, and the writer proves that this is safe. `RecordChecker` decodes the bytes once and compares each constructor's
+arguments with the fields that it assigns, then the mutable objects with shallow snapshots. Both sides of each comparison are decoded objects, so most
+of them are identical, and the check is linear. A value without Java records pays nothing.
+
+A map or a set is not decoded if the reader's class cannot hold a key, or merges two. Views are no longer linked to their collections.
+`CollectionAliases` refuses the values in which that would show.
+
+## Rejected options
+
+| Option | Why not |
+|---|---|
+| Compare the bytes of a second encoding | `Map.copyOf` and `HashMap` have no specified order |
+| Compare the original with its decoded copy | Unordered keys without `equals` cannot be paired, and a record that a call has copied has other collection classes |
+| Let the result count for old values too | A stored `"#12"` would be read as `"##12"` with no error. The descriptor has a `CHECKED` flag, and a record without it that would change is read as a generic one |
+| Accept an old record if a second run of the constructor changes nothing | A first version did. A constructor that turns `"depot A1"` into `"invalid"` passes that test. It now applies only to a record of another version |
+| Run the constructor in calls and bundles too | It can read static fields that the linker has not assigned yet, and the client's check cannot see that. Stored validators also depend on the allocating constructor, so that one stays for code |
+| Keep rebuilding a comparator that cannot be stored | It needed a trial construction for each field. A comparator in a static field does the same |
+
+## Limits
+
+A constructor that modifies an argument of an unchecked record turns all unchecked records of the value into generic ones, because the snapshots
+are compared once, at the end. A record that occurs twice is encoded twice, so one that clones an array is refused there.
