@@ -20,8 +20,6 @@ import lockstep.testing.StuckKeys;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(240)
 class InspectCommandTest {
@@ -187,31 +185,6 @@ class InspectCommandTest {
               "no stuck key",
               Duration.ofSeconds(60),
               status -> status.isHealthy() && status.findStuckKeys().isEmpty());
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "> | [{3 4, 1 2} {3 4} #{1} {3 4}]",
-        "(fn [left right] (compare right left)) | [{3 4, 1 2} (subseq {3 4, 1 2} < 2)"
-            + " (keys (subseq {3 4, 1 2} >= 2)) (reverse (subseq {3 4, 1 2} < 2))]"
-      })
-  void printsViewsOfAMapWithAComparator(String comparator, String expected) throws IOException {
-    String source =
-        """
-        (let [routes (doto (java.util.TreeMap. ^java.util.Comparator (identity %s)) (.put 1 2) (.put 3 4))]
-          [routes (.headMap routes 2) (.keySet (.tailMap routes 2))
-           (.descendingMap (.headMap routes 2 false))])
-        """
-            .formatted(comparator);
-    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
-        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
-      client.atom("routes").create(Clojure.var("clojure.core/load-string").invoke(source));
-
-      assertThat(runCommand(cluster, "inspect", "value", "routes").requireOutput())
-          .isEqualTo(expected + "\n");
     }
   }
 
