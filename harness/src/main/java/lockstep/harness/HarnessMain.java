@@ -2,6 +2,7 @@ package lockstep.harness;
 
 import lockstep.benchmark.BenchCommand;
 import lockstep.benchmark.DemoCommand;
+import lockstep.cli.StandardStreams;
 import lockstep.fault.VerifyCommand;
 import lockstep.simulation.SimulateCommand;
 import picocli.CommandLine;
@@ -34,6 +35,6 @@ public final class HarnessMain {
   }
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(StandardStreams.executeCommand(HarnessMain::createCommandLine, arguments));
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param isWitnessed whether its peers know that its disk is current, and so can vouch for it
  * @param liveNodeIds this node and the peers that answer it
  * @param degradedNodeIds those of {@code liveNodeIds} that are degraded
+ * @param stalledNodeIds those that have been degraded for seconds without a break, unlike a node
+ *     whose syncs are only slow
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it
  * @param rebuildingShardCount the shards that are reachable, and lack a voter until its replica is
  *     rebuilt, here or on another node
@@ -32,6 +34,7 @@ public record NodeHealth(
     boolean isWitnessed,
     List<Integer> liveNodeIds,
     List<Integer> degradedNodeIds,
+    List<Integer> stalledNodeIds,
     List<Integer> oneWayNodeIds,
     int rebuildingShardCount,
     int unchosenFileCount,
@@ -47,9 +50,13 @@ public record NodeHealth(
 
   /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */
   public long countWorkingVoters(ReplicaStatus leader) {
+    return countCaughtUpVoters(leader, degradedNodeIds);
+  }
+
+  private static long countCaughtUpVoters(ReplicaStatus leader, List<Integer> excludedNodeIds) {
     return leader.members().stream()
         .filter(member -> member.isVoter() && member.isCaughtUp())
-        .filter(member -> !degradedNodeIds.contains(member.nodeId()))
+        .filter(member -> !excludedNodeIds.contains(member.nodeId()))
         .count();
   }
 
@@ -60,16 +67,16 @@ public record NodeHealth(
   public boolean isShardStalled(ReplicaStatus replica) {
     return replica.role() == ReplicaRole.LEADER
         && replica.members().stream().anyMatch(this::isStalledVoter)
-        && 2 * countWorkingVoters(replica)
+        && 2 * countCaughtUpVoters(replica, stalledNodeIds)
             <= replica.members().stream().filter(MemberStatus::isVoter).count();
   }
 
-  /** Returns whether {@code member} is a voter that is degraded, or behind and short of disk. */
+  /** Returns whether {@code member} is a voter that is stalled, or behind and short of disk. */
   public boolean isStalledVoter(MemberStatus member) {
     Shortage shortage = findShortage(member.nodeId());
     boolean isDiskShort = shortage != null && shortage.resource() == Shortage.Resource.DISK;
     return member.isVoter()
-        && (degradedNodeIds.contains(member.nodeId()) || (isDiskShort && !member.isCaughtUp()));
+        && (stalledNodeIds.contains(member.nodeId()) || (isDiskShort && !member.isCaughtUp()));
   }
 
   public @Nullable Shortage findShortage(int nodeId) {

@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 final class BackupCommand extends AdminCommand {
   @Option(
       names = "--output",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "FILE",
       description = "Created or replaced once the backup is complete.")

@@ -33,6 +33,7 @@ final class CertificatesCommand implements Callable<Integer> {
 
   @Option(
       names = "--directory",
+      converter = OutputPathConverter.class,
       required = true,
       paramLabel = "DIRECTORY",
       description = "Holds the authority, which is created on first use, and the credentials.")

@@ -31,6 +31,7 @@ final class DevCommand implements Callable<Integer> {
 
   @Option(
       names = "--data-dir",
+      converter = OutputPathConverter.class,
       paramLabel = "DIRECTORY",
       description = "Holds the servers' files (default: ${DEFAULT-VALUE}).")
   Path directory = Path.of("lockstep-data");

@@ -100,6 +100,6 @@ public final class Main {
     // A restarted server may have a new IP address, and the JDK caches lookups for 30 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(StandardStreams.executeCommand(Main::createCommandLine, arguments));
   }
 }

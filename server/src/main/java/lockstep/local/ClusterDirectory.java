@@ -14,6 +14,7 @@ import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
 import lockstep.server.Setting;
+import lockstep.storage.PrivateFiles;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ record ClusterDirectory(Path path) {
       Server.requireFreePort(address);
     }
     if (options.backup != null && existingFiles.isEmpty()) {
-      Files.createDirectories(path);
+      PrivateFiles.createDirectory(path);
       Files.write(getRestoreMarker(), new byte[0]);
     }
     if (needsWrite) {
@@ -133,7 +134,7 @@ record ClusterDirectory(Path path) {
 
   private void writeFiles(List<ConfigurationFile> files) throws IOException {
     try {
-      Files.createDirectories(path);
+      PrivateFiles.createDirectory(path);
       // The file of node 0 marks the cluster as existing, so it comes last.
       for (int nodeId = files.size() - 1; nodeId >= 0; nodeId--) {
         files.get(nodeId).write();

@@ -10,10 +10,12 @@ import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import lockstep.storage.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ final class ServerProcess implements ServerInstance {
     command.add(directory.getConfigurationFile(nodeId).toString());
     logFile = directory.getLogFile(nodeId);
     pidFile = directory.getPidFile(nodeId);
+    PrivateFiles.openFile(logFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
     File log = logFile.toFile();
     logStartOffset = log.length();
     ProcessBuilder builder =

@@ -48,6 +48,7 @@ final class ControlPlane implements PeerEvents {
   private final ResourceGuard resources;
   private final CatchUpLimit catchUpLimit;
   private final StallGuard stallGuard;
+  private final StalledNodes stalledNodes;
   private final WalCompactor compactor;
   private final Balancer balancer;
   private final SyncDelayMeter syncDelay;
@@ -86,6 +87,7 @@ final class ControlPlane implements PeerEvents {
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);
+    stalledNodes = new StalledNodes(directory);
     compactor = new WalCompactor(services.wal(), node, options);
     transferBudget = new TransferBudget(loop.nanoTime());
     syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
@@ -101,6 +103,7 @@ final class ControlPlane implements PeerEvents {
     long tick = tickCount + 1;
     failureDetector.handleTick();
     detectStalledDisk();
+    stalledNodes.handleTick(loop.nanoTime());
     if (tick % TICKS_PER_MAINTENANCE == 0) {
       node.getNetworkLoop().reportProgress(getProgress().isVerified());
       refreshReachability(tick);
@@ -132,6 +135,10 @@ final class ControlPlane implements PeerEvents {
 
   TransferBudget getTransferBudget() {
     return transferBudget;
+  }
+
+  StalledNodes getStalledNodes() {
+    return stalledNodes;
   }
 
   SyncDelayMeter getSyncDelay() {

@@ -99,6 +99,7 @@ final class StatusCollector {
         cluster.getNetworkLoop().hasReportedVerification(),
         liveNodeIds,
         liveNodeIds.stream().filter(directory::isDegraded).toList(),
+        cluster.getControl().getStalledNodes().getNodeIds(),
         directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
         countRebuildingShards(cluster, directory),
         cluster.getServices().unchosenFiles().getFileCount(),

@@ -19,10 +19,11 @@ final class WalCompactor {
   private static final int BUSY_SHARD_DIVISOR = 8;
 
   /**
-   * Budgets up to which the log is kept for a live follower. One that fetches a snapshot needs the
-   * entries after it, or it would have to fetch the next snapshot too, and so on.
+   * The multiple of the state's size up to which the log is kept for a live follower. One that
+   * fetches a snapshot needs the entries after it, or it would have to fetch the next snapshot too,
+   * and so on. The time of that transfer depends on the state, not on the minimum size of the log.
    */
-  private static final int FOLLOWER_BUDGET_COUNT = 4;
+  private static final int FOLLOWER_STATE_MULTIPLE = 8;
 
   /** Ticks between two rounds of snapshots during a disk shortage. */
   private static final int SWEEP_PAUSE_TICKS = 20;
@@ -105,7 +106,8 @@ final class WalCompactor {
     wal.setSpaceLow(budgetBytes < preferredBytes || disk.isShort());
     long followerBytes =
         Math.min(
-            FOLLOWER_BUDGET_COUNT * budgetBytes, Math.max(segmentBytes, availableBytes / 3 * 2));
+            Math.max(budgetBytes * 3 / 2, FOLLOWER_STATE_MULTIPLE * stateBytes),
+            Math.max(segmentBytes, availableBytes / 3 * 2));
     long lowestFollowerPosition = wal.getEndPosition() - followerBytes;
     long retainedPosition =
         Math.min(pinnedPosition, Math.max(followerPosition, lowestFollowerPosition));

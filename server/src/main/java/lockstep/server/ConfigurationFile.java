@@ -110,10 +110,7 @@ public final class ConfigurationFile {
 
   /** Resolves a relative path against the directory of this file. */
   Path resolvePath(String text) {
-    if (text.startsWith("~")) {
-      throw new IllegalArgumentException("~ is not expanded; write the whole path");
-    }
-    return path.toAbsolutePath().resolveSibling(text).normalize();
+    return path.toAbsolutePath().resolveSibling(LiteralPaths.parsePath(text)).normalize();
   }
 
   /**

@@ -19,10 +19,16 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory of a POSIX file system, locked for one server. Never interrupt a thread that uses it:
@@ -30,18 +36,23 @@ import java.util.stream.Stream;
  */
 public final class FileDisk implements Disk, Closeable {
   private static final String LOCK_FILE_NAME = "lock";
+  private static final String PROBE_FILE_NAME = "lock.probe";
+  private static final int MAX_READ_ATTEMPTS = 5;
+  private static final long FIRST_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   /** Closing any descriptor of a file releases the process's lock on it, so none is reopened. */
   private static final Set<Path> DIRECTORIES_IN_USE = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final FileChannel lockChannel;
-  private final boolean hasCreationTimes;
 
-  private FileDisk(Path directory, FileChannel lockChannel, boolean hasCreationTimes) {
+  /** Null until the first use, so that opening the directory changes nothing in it. */
+  private @Nullable Boolean hasCreationTimes;
+
+  private FileDisk(Path directory, FileChannel lockChannel) {
     this.directory = directory;
     this.lockChannel = lockChannel;
-    this.hasCreationTimes = hasCreationTimes;
   }
 
   /** Creates {@code directory} if necessary, and locks it until {@link #close}. */
@@ -70,23 +81,24 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private static void createDirectoryDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectoryDurably(parent);
-      Files.createDirectories(directory);
+    List<Path> changedParents = new ArrayList<>();
+    for (Path path = directory; !Files.isDirectory(path); ) {
+      path = Objects.requireNonNull(path.getParent());
+      changedParents.add(path);
+    }
+    PrivateFiles.createDirectory(directory);
+    for (Path parent : changedParents) {
       syncDirectory(parent);
     }
   }
 
   private static FileDisk lockDirectory(Path directory) throws IOException {
-    FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    FileChannel channel = PrivateFiles.openFile(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
     try {
-      // Probing opens and closes the file, which would release the lock, so it comes first.
-      boolean hasCreationTimes = probeCreationTime(directory.resolve(LOCK_FILE_NAME));
       if (channel.tryLock() == null) {
         throw createInUseException(directory);
       }
-      return new FileDisk(directory, channel, hasCreationTimes);
+      return new FileDisk(directory, channel);
     } catch (IOException failure) {
       channel.close();
       throw failure;
@@ -104,12 +116,20 @@ public final class FileDisk implements Disk, Closeable {
    * Returns whether creation times are real. Where they are not, the JDK reports the epoch or the
    * modification time, which would make every written file look like a copy.
    */
-  private static boolean probeCreationTime(Path file) throws IOException {
-    Instant now = Instant.now();
-    Files.setLastModifiedTime(file, FileTime.from(now.plus(Duration.ofHours(2))));
-    Instant created =
-        Files.readAttributes(file, BasicFileAttributes.class).creationTime().toInstant();
-    return created.isAfter(Instant.EPOCH) && created.isBefore(now.plus(Duration.ofHours(1)));
+  private synchronized boolean hasCreationTimes() throws IOException {
+    if (hasCreationTimes == null) {
+      // Only the owner of a file may set its times.
+      createFile(PROBE_FILE_NAME).close();
+      Path probe = directory.resolve(PROBE_FILE_NAME);
+      Instant now = Instant.now();
+      Files.setLastModifiedTime(probe, FileTime.from(now.plus(Duration.ofHours(2))));
+      Instant created =
+          Files.readAttributes(probe, BasicFileAttributes.class).creationTime().toInstant();
+      Files.delete(probe);
+      hasCreationTimes =
+          created.isAfter(Instant.EPOCH) && created.isBefore(now.plus(Duration.ofHours(1)));
+    }
+    return hasCreationTimes;
   }
 
   @Override
@@ -117,7 +137,7 @@ public final class FileDisk implements Disk, Closeable {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
-          .filter(name -> !name.equals(LOCK_FILE_NAME))
+          .filter(name -> !name.equals(LOCK_FILE_NAME) && !name.equals(PROBE_FILE_NAME))
           .sorted()
           .toList();
     }
@@ -125,14 +145,14 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new ChannelFile(name, FileChannel.open(directory.resolve(name), READ, WRITE));
+    return new ChannelFile(name, PrivateFiles.openFile(directory.resolve(name), READ, WRITE));
   }
 
   @Override
   public File createFile(String name) throws IOException {
     Path path = directory.resolve(name);
     Files.deleteIfExists(path);
-    return new ChannelFile(name, FileChannel.open(path, CREATE_NEW, READ, WRITE));
+    return new ChannelFile(name, PrivateFiles.openFile(path, CREATE_NEW, READ, WRITE));
   }
 
   @Override
@@ -162,7 +182,7 @@ public final class FileDisk implements Disk, Closeable {
   public String getFileIdentity(String name) throws IOException {
     Path path = directory.resolve(name);
     String inode = Files.getAttribute(path, "unix:ino").toString();
-    if (!hasCreationTimes) {
+    if (!hasCreationTimes()) {
       return inode;
     }
     FileTime created = Files.readAttributes(path, BasicFileAttributes.class).creationTime();
@@ -178,6 +198,31 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** One read system call. */
+  interface Read {
+    int readAt(long offset) throws IOException;
+  }
+
+  /** A read error can be transient and can affect every server, so it never counts as damage. */
+  static int readWithRetries(String name, long offset, Read read) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return read.readAt(offset);
+      } catch (ClosedChannelException closed) {
+        throw closed;
+      } catch (IOException failure) {
+        String problem = name + " cannot be read at offset " + offset + ": " + failure.getMessage();
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw new IOException(
+              problem + ". Repair the storage, or start the server with an empty data directory",
+              failure);
+        }
+        LOGGER.warn("Retrying: {}", problem);
+        LockSupport.parkNanos(FIRST_RETRY_DELAY_NANOS << (attempt - 1));
+      }
+    }
+  }
+
   private record ChannelFile(String name, FileChannel channel) implements File {
     @Override
     public long getSize() throws IOException {
@@ -187,24 +232,11 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
       for (long next = offset; target.hasRemaining(); ) {
-        int count = readOnce(next, target);
+        int count = readWithRetries(name, next, position -> channel.read(target, position));
         if (count < 0) {
           throw new EOFException(name + " ends before offset " + next);
         }
         next += count;
-      }
-    }
-
-    private int readOnce(long offset, ByteBuffer target) throws IOException {
-      try {
-        return channel.read(target, offset);
-      } catch (ClosedChannelException closed) {
-        throw closed;
-      } catch (IOException failure) {
-        throw (IOException)
-            new DamagedStorageException(
-                    name + " cannot be read at offset " + offset + ": " + failure.getMessage())
-                .initCause(failure);
       }
     }
 

@@ -102,8 +102,6 @@ final class StorageOpener {
       try (Disk.File copy = disk.createFile(names.getReplacedMetadataName())) {
         copy.write(0, ByteBuffer.wrap(metadataFile.readBytes()));
         copy.sync();
-      } catch (DamagedStorageException unreadable) {
-        LOGGER.warn("The quarantine gets no metadata: {}", unreadable.getMessage());
       }
     }
     NodeMetadata metadata =

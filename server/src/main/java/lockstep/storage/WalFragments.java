@@ -71,20 +71,12 @@ final class WalFragments {
   private long readNextValidPage(Disk.File file, long startOffset) throws IOException {
     long size = file.getSize();
     for (long offset = startOffset; offset + PAGE_BYTES <= size; offset += PAGE_BYTES) {
-      if (tryReadPage(file, offset)) {
+      file.read(offset, ByteBuffer.wrap(page));
+      if (WalPages.hasValidChecksum(page, 0, incarnation)) {
         DiskFormat.requireSupportedVersion("the WAL", WalPages.getVersion(page, 0));
         return offset;
       }
     }
     return -1;
-  }
-
-  private boolean tryReadPage(Disk.File file, long offset) throws IOException {
-    try {
-      file.read(offset, ByteBuffer.wrap(page));
-      return WalPages.hasValidChecksum(page, 0, incarnation);
-    } catch (DamagedStorageException unreadable) {
-      return false;
-    }
   }
 }

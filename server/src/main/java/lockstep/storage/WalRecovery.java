@@ -85,16 +85,7 @@ final class WalRecovery {
         new byte[(int) Math.min(WalSegments.MAX_TRANSFER_BYTES, capacityPosition - endPosition)];
     for (long position = endPosition; position < capacityPosition; position += bytes.length) {
       int length = (int) Math.min(bytes.length, capacityPosition - position);
-      try {
-        segments.read(position, bytes, length);
-      } catch (DamagedStorageException unreadable) {
-        // A quarantine counts up to its first unreadable page.
-        for (int page = 0; page < length; page += PAGE_BYTES) {
-          segments.read(position + page, bytes, PAGE_BYTES);
-          scanPage(bytes, 0, position + page);
-        }
-        continue;
-      }
+      segments.read(position, bytes, length);
       for (int page = 0; page < length; page += PAGE_BYTES) {
         scanPage(bytes, page, position + page);
       }

@@ -93,6 +93,10 @@ class CommandLineTest {
     runCommand("dev", "--data-dir", unused, "--base-port", 65_535).assertFailure(2, "port 65536");
     runCommand("certificates", "--directory", unused, "--client", "../a")
         .assertFailure(2, "client name");
+    runCommand("dev", "--data-dir", unused + "/$DATA", "--nodes", 0)
+        .assertFailure(2, "is not expanded");
+    runCommand("certificates", "--directory", unused + "/%DATA%")
+        .assertFailure(2, "is not expanded");
     assertThat(unused).doesNotExist();
   }
 

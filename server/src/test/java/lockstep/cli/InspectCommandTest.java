@@ -6,6 +6,7 @@ import clojure.java.api.Clojure;
 import clojure.lang.PersistentVector;
 import com.google.gson.JsonObject;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +16,14 @@ import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.local.JavaExecutable;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.StuckKeys;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(240)
 class InspectCommandTest {
@@ -198,6 +202,35 @@ class InspectCommandTest {
 
       assertThat(runCommand(cluster, "inspect", "value", "holder").requireOutput())
           .isEqualTo("#lockstep/channel \"tasks\"\n");
+    }
+  }
+
+  private static String runInAsciiLocale(String arguments) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "exec \"$0\" -Xmx256m " + Main.class.getName() + " " + arguments,
+                JavaExecutable.PATH)
+            .redirectErrorStream(true);
+    builder.environment().put("LC_ALL", "C");
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    process.waitFor();
+    return output;
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "arguments are always UTF-8 on macOS")
+  void keepsTextIntactInAnAsciiLocale() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      client.atom("Caf\u00e9").create(1L);
+      String servers = " --servers " + cluster.getServerList();
+      assertThat(runInAsciiLocale("inspect list --json" + servers)).contains("Caf\u00e9");
+      assertThat(runInAsciiLocale("locate \"$(printf 'Caf\\303\\251')\"" + servers))
+          .contains("set LC_ALL to a UTF-8 locale");
     }
   }
 }

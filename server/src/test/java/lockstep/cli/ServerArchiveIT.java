@@ -103,4 +103,10 @@ class ServerArchiveIT {
   void refusesCommandsThatNeedACheckout() throws Exception {
     assertThat(runCommand(2, "bin/lockstep", "demo")).contains("needs a source checkout");
   }
+
+  @Test
+  void decodesArgumentsInAnAsciiLocale() throws Exception {
+    assertThat(runCommand(2, "sh", "-c", "LC_ALL=C bin/lockstep \"$(printf 'caf\\303\\251')\""))
+        .contains("'caf\u00e9'");
+  }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerConfigurationTest {
   private static final String MINIMAL = "node-id=2\ndata-directory=data\n";
@@ -137,5 +138,41 @@ class ServerConfigurationTest {
     for (Setting setting : Setting.values()) {
       assertThat(manual).contains("| `" + setting.getKey() + "` |");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "${DATA}",
+        "/var/$DATA/a",
+        "${DATA:-/a}",
+        "$(DATA)",
+        "%DATA%",
+        "%S/lockstep",
+        "/var/lib/node-%i",
+        "%(data)s",
+        "{{ data }}",
+        "/data/{id}",
+        "#{data}",
+        "<DATA>",
+        "@DATA@",
+        "__DATA__",
+        "`pwd`/a",
+        "$env:DATA"
+      })
+  void refusesAPathWithAnUnexpandedVariable(String path) {
+    for (String key : List.of("data-directory", "pid-file", "tls-credential-file")) {
+      String other = key.equals("data-directory") ? "" : "\ndata-directory=data";
+      assertThatThrownBy(() -> parseText("node-id=0\n" + key + "=" + path + other))
+          .hasMessageContainingAll(key, "is not expanded");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a%20b", "caf%C3%A9", "100%", "lockstep@0/data", "data (old)", "a__b__c", "US$"})
+  void acceptsAPathWithOrdinaryPunctuation(String path) throws IOException {
+    assertThat(parseText("node-id=0\ndata-directory=" + path).dataDirectory().toString())
+        .endsWith(path);
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileDiskTest {
   @TempDir Path root;
@@ -146,16 +151,67 @@ class FileDiskTest {
   }
 
   @Test
-  void reportsAFileThatCannotBeReadAsDamage() throws Exception {
+  void doesNotReportAFileThatCannotBeReadAsDamage() throws Exception {
     try (FileDisk disk = FileDisk.open(root)) {
       // Every read of a named pipe at an offset fails, like one of a bad sector.
       assertThat(new ProcessBuilder("mkfifo", root.resolve("pipe").toString()).start().waitFor())
           .isZero();
       try (Disk.File file = disk.openFile("pipe")) {
         assertThatThrownBy(() -> file.read(7, ByteBuffer.allocate(1)))
-            .isInstanceOf(DamagedStorageException.class)
+            .isExactlyInstanceOf(IOException.class)
             .hasMessageContaining("pipe cannot be read at offset 7");
       }
     }
+  }
+
+  @Test
+  void repeatsAReadThatFailed() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    int byteCount =
+        FileDisk.readWithRetries(
+            "file",
+            7,
+            offset -> {
+              if (attemptCount.incrementAndGet() < 3) {
+                throw new IOException("Input/output error");
+              }
+              return 42;
+            });
+    assertThat(byteCount).isEqualTo(42);
+  }
+
+  private static String getMode(Path path) throws IOException {
+    return Integer.toOctalString((int) Files.getAttribute(path, "unix:mode") & 07777);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "755, new, 700, 600",
+    "755, ., 755, 600",
+    "1777, new, 700, 600",
+    "770, ., 770, 660",
+    "2775, new, 2770, 660"
+  })
+  void keepsFilesFromOtherUsersButSharesAGroupWritableVolume(
+      String volumeMode, String relativePath, String directoryMode, String fileMode)
+      throws IOException {
+    Files.setAttribute(root, "unix:mode", Integer.parseInt(volumeMode, 8));
+    Path directory = root.resolve(relativePath);
+    bootOnce(directory);
+    assertThat(getMode(directory)).isEqualTo(directoryMode);
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files)
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(getMode(file)).isEqualTo(fileMode));
+    }
+  }
+
+  /** Only the owner of a file may set its times, and a restart can change the user id. */
+  @Test
+  void setsNoTimeOfAnExistingLockFile() throws IOException {
+    FileTime time = FileTime.fromMillis(1_000_000);
+    Path lock = Files.setLastModifiedTime(Files.createFile(root.resolve("lock")), time);
+    bootOnce(root);
+    assertThat(Files.getLastModifiedTime(lock)).isEqualTo(time);
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +64,22 @@ class StalledFollowerTest {
     nodes.scheduler.runFor(20 * SECOND);
     assertThat(writes).allMatch(CompletableFuture::isDone);
     assertThat(countStalledShards(nodes)).isZero();
+  }
+
+  @Test
+  void slowSyncsAreNoStall() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 4);
+    ScriptedNodes.Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    nodes.cluster.getServers().forEach(server -> server.getDisk().setExtraDelay(600 * MILLISECOND));
+    for (int count = 2; count <= 20; count++) {
+      CompletableFuture<Long> write = client.increment(0);
+      for (int sample = 0; sample < 5; sample++) {
+        nodes.scheduler.runFor(100 * MILLISECOND);
+        assertThat(countStalledShards(nodes)).isZero();
+      }
+      assertThat(nodes.awaitResult(write)).isEqualTo(count);
+    }
   }
 
   private static long countStalledShards(ScriptedNodes nodes) {

@@ -115,4 +115,20 @@ class WalBudgetTest {
     assertThat(nodes.awaitResult(nodes.connectClient().readCount(0)))
         .isEqualTo(1 + 2 * largeEntryCount);
   }
+
+  @Test
+  void followerThatFallsBehindDoesNotMultiplyTheWalOfASmallState() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    ScriptedNodes.Client client = nodes.connectClient();
+    nodes.awaitResult(client.increment(0));
+    SimulatedServer leader = nodes.getLeader(0);
+    nodes.getPeers(leader).get(0).getDisk().setExtraDelay(1000 * SECOND);
+    long peakBytes = 0;
+    for (int count = 0; count < 1000; count++) {
+      nodes.awaitResult(client.increment(0));
+      nodes.scheduler.runFor(50 * MILLISECOND);
+      peakBytes = Math.max(peakBytes, nodes.getStatus(leader).walBytes());
+    }
+    assertThat(peakBytes).isLessThan(3L * ScriptedNodes.MIN_WAL_BYTES);
+  }
 }

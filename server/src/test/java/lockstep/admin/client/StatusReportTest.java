@@ -120,6 +120,7 @@ class StatusReportTest {
             true,
             NODE_IDS,
             isDegraded ? NODE_IDS : List.of(),
+            isDegraded ? NODE_IDS : List.of(),
             List.of(),
             0,
             0,

@@ -1,0 +1,34 @@
+# `force` is final
+
+**Problem.** A second `force` could choose a history that the first had given up. Two mechanisms (`RetainedReplays`, `DroppedClaims`) then tried
+to complete the transactions that the first had aborted, and could not if a key had changed since. The command also ordered histories by term
+or by the clock, and every replica that it did not choose was deleted. Three earlier fixes (k302, k555, k575) had each added a case to that order.
+
+**Rule.** A higher epoch always wins, because the operator created it knowingly. Histories with one epoch have no order: a running majority
+keeps serving, and otherwise the shard stops until `--from-node` names one. No copy is deleted.
+
+## How to keep an unchosen replica
+
+| Option | Outcome |
+|---|---|
+| Leave it loaded, as a diverged replica | Rejected. That state is only in memory, so after a restart without its peers the replica looks sound and can be chosen. It also holds heap, and the operator has to empty a whole server |
+| Quarantine the whole directory | Rejected. The server's other shards may be needed for their majorities |
+| Copy its snapshot and log entries | Rejected. It needs no loaded state, but no command could read the result |
+| Write its last state as a backup, then delete the replica | Chosen. `dev --restore` reads it, and the tombstone makes the decision durable |
+
+After a `force` that only ends a wait, the returning replica is still a member, so it asks the leader for a new id (`ReplicaGone`).
+It gives up its data only to a leader that has committed an entry. A returning server with higher terms can be elected by the replicas
+of the other history, and without that condition they would all have yielded to it.
+
+Two runs with one epoch that created new groups are still told apart by the time in their replica ids. Routes need some total order, so every
+node keeps the same route, and only the other group notices the conflict. It reports it (`RivalReplica`), and both stop. Letting one group continue
+was rejected, because that is a choice by the clock.
+
+## Lost nodes
+
+A replacement could not know which shards it had lost, so it assumed all of them during its first boot, and passed `/readyz` early after a restart.
+The forced membership now lists the lost nodes. Making them learners was rejected: every replica would start its rebuild at once, past the
+planner's limits on moves and capacity, and a spare server would wait for `replacement-delay-ms`. A new field would have needed a second decoder for
+old logs and snapshots. So they are placeholders at the end of the encoded list, which `Membership.members` leaves out.
+
+**Limit.** If no running server knows of an earlier `force`, a later one cannot know either. The two histories then stop when they meet.
