@@ -1,0 +1,195 @@
+package lockstep.exchange;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import lockstep.storage.WriteAheadLog;
+import lockstep.transport.EventLoop;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
+import org.jetbrains.lincheck.Lincheck;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Explores the interleavings of the network loop and a shard loop, which the simulator runs only
+ * between tasks. Once neither has a task left, nothing may remain in a mailbox or await a sync. The
+ * assertions are those of JUnit, because Lincheck calls {@code equals}, which AssertJ refuses.
+ */
+class ExchangeRaceTest {
+  private static final int INTERLEAVING_COUNT = 1000;
+  private static final int NODE_ID = 0;
+
+  @Test
+  void replyOfALoopThatNoCycleAwaitsIsSentAndSynced() {
+    checkInterleavings(/* isPaced= */ true, node -> node.networkLoop.runTask());
+  }
+
+  @Test
+  void messageForALoopThatStopsReadingIsHandled() {
+    checkInterleavings(/* isPaced= */ false, node -> {});
+  }
+
+  /** Sends a message to a loop that is awake, runs {@code setUp}, and then both loops at once. */
+  private static void checkInterleavings(boolean isPaced, Consumer<EchoNode> setUp) {
+    Lincheck.runConcurrentTest(
+        INTERLEAVING_COUNT,
+        () -> {
+          EchoNode node = new EchoNode(isPaced);
+          node.port.requestWakeUp();
+          node.sendMessage(1);
+          setUp.accept(node);
+          runConcurrently(node.networkLoop::runTasks, node.shardLoop::runTasks);
+          node.runUntilIdle();
+          assertEquals(List.of(1), node.replies);
+          assertEquals(1, node.syncedCount);
+        });
+  }
+
+  private static void runConcurrently(Runnable first, Runnable second) {
+    List<Thread> threads = List.of(new Thread(first), new Thread(second));
+    threads.forEach(Thread::start);
+    for (Thread thread : threads) {
+      try {
+        thread.join();
+      } catch (InterruptedException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  /** A task queue whose timers are always due. */
+  private static final class QueueLoop implements EventLoop {
+    final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    long nowNanos;
+
+    boolean runTask() {
+      Runnable task = tasks.poll();
+      if (task != null) {
+        task.run();
+      }
+      return task != null;
+    }
+
+    /**
+     * A paced network loop starts cycles for as long as a shard loop has input, so this is bounded.
+     */
+    void runTasks() {
+      for (int count = 0; count < 3 && runTask(); count++) {}
+    }
+
+    @Override
+    public long nanoTime() {
+      return nowNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      tasks.add(task);
+    }
+  }
+
+  /** An exchange whose one shard loop logs each message and returns it to the gateway. */
+  private static final class EchoNode {
+    final QueueLoop networkLoop = new QueueLoop();
+    final QueueLoop shardLoop = new QueueLoop();
+    final List<Integer> replies = new ArrayList<>();
+    final Exchange exchange;
+    final LoopPort port;
+    volatile int appendedCount;
+    volatile int syncedCount;
+
+    EchoNode(boolean isPaced) {
+      exchange = new Exchange(NODE_ID, networkLoop, createWal(), () -> {}, shard -> 0);
+      exchange.setListener(new Gateway());
+      port = exchange.addPort(shardLoop, new Echo());
+      if (isPaced) {
+        port.setCommitLatencyNanos(10_000_000);
+        for (int index = 0; index < 10; index++) {
+          exchange.getPacer().countClient(new CyclePacer.Mark());
+        }
+        networkLoop.nowNanos = 10_000_000;
+      }
+      assertEquals(isPaced, exchange.getPacer().startCycle(networkLoop.nowNanos) > 0);
+    }
+
+    private WriteAheadLog createWal() {
+      InvocationHandler handler =
+          (proxy, method, arguments) -> {
+            if (method.getName().equals("equals")) {
+              return proxy == arguments[0];
+            }
+            assertEquals("requestSync", method.getName());
+            synchronized (this) {
+              syncedCount = appendedCount;
+            }
+            return null;
+          };
+      return (WriteAheadLog)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {WriteAheadLog.class}, handler);
+    }
+
+    void sendMessage(int number) {
+      writeMessage(exchange.getOutbox(), MessageKind.CLIENT_MESSAGE, number);
+    }
+
+    private static void writeMessage(Outbox outbox, MessageKind kind, int number) {
+      WireWriter body = outbox.startMessage(NODE_ID, kind, 0);
+      body.writeVarInt(number);
+      outbox.finishMessage();
+    }
+
+    void runUntilIdle() {
+      while (shardLoop.runTask() || networkLoop.runTask()) {}
+    }
+
+    private final class Gateway implements Exchange.Listener {
+      @Override
+      public void handleMessage(int sourceNodeId, MessageKind kind, int address, WireReader body) {
+        replies.add(body.readVarInt());
+      }
+
+      @Override
+      public void handleConnectionChange(int nodeId, boolean isConnected) {}
+
+      @Override
+      public void flushClients() {}
+    }
+
+    private final class Echo implements LoopPort.Receiver {
+      private int handledCount;
+
+      @Override
+      public long readClock() {
+        return 0;
+      }
+
+      @Override
+      public void handleMessage(int sourceNodeId, MessageKind kind, int address, WireReader body) {
+        handledCount++;
+        writeMessage(port.getOutbox(), MessageKind.SERVER_MESSAGE, body.readVarInt());
+      }
+
+      @Override
+      public void handleConnectionChange(int nodeId, boolean isConnected) {}
+
+      @Override
+      public boolean finishCycle() {
+        boolean hasRecords = handledCount > appendedCount;
+        appendedCount = handledCount;
+        return hasRecords;
+      }
+    }
+  }
+}
