@@ -26,6 +26,11 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM per three cores, and at least one. -->
+    <forkCount>0.33C</forkCount>
+    <!-- The kinds of tests, by path. Each module names its own, and all others are unit tests. -->
+    <simulation.tests>**/*SimulationTest.*</simulation.tests>
+    <process.tests>**/*ProcessTest.*</process.tests>
     <clojure.version>1.12.7</clojure.version>
     <asm.version>9.11.1</asm.version>
     <netty.version>4.2.21.Final</netty.version>
@@ -91,6 +96,22 @@
         <version>3.5.0</version>
       </plugin>
       <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <id>delete-stale-output</id>
+            <phase>initialize</phase>
+            <goals><goal>run</goal></goals>
+            <configuration>
+              <target>
+                <ant antfile="${maven.multiModuleProjectDirectory}/.mvn/delete-stale-output.xml" dir="${project.basedir}"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
         <executions>
@@ -110,6 +131,8 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- The planted bugs in lockstep.simulation take longest, so they start first. -->
+          <runOrder>reversealphabetical</runOrder>
           <!-- A test that hangs is interrupted, with a thread dump. One that ignores the interrupt ends with its JVM. -->
           <forkedProcessTimeoutInSeconds>4500</forkedProcessTimeoutInSeconds>
           <properties>
@@ -161,6 +184,45 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>unit</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <excludes><exclude>**/*$*, ${simulation.tests}, ${process.tests}</exclude></excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>simulation</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <includes><include>${simulation.tests}</include></includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <id>process</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <includes><include>${process.tests}</include></includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- Benchmarks against other systems; see docs/peers.md. -->
       <id>peers</id>

@@ -9,6 +9,10 @@
   <artifactId>lockstep-common</artifactId>
   <description>Wire protocol, transport, value codec and function bundles.</description>
 
+  <properties>
+    <process.tests>**/*ProcessTest.*, **/transport/NettyNetworkTest.*</process.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.clojure</groupId>

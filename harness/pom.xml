@@ -11,6 +11,12 @@
 
   <properties>
     <jmh.version>1.37</jmh.version>
+    <simulation.tests>**/*SimulationTest.*, lockstep/simulation/**/*Test.*</simulation.tests>
+    <process.tests>
+      **/*ProcessTest.*, lockstep/async/**/*Test.*, lockstep/benchmark/*Test.*, lockstep/benchmark/delay/*Test.*,
+      lockstep/client/**/*Test.*, lockstep/fault/**/*Test.*, lockstep/idioms/**/*Test.*,
+      lockstep/objects/**/*Test.*, lockstep/project/**/*Test.*, lockstep/recovery/**/*Test.*
+    </process.tests>
     <!-- Not published. -->
     <maven.source.skip>true</maven.source.skip>
     <maven.javadoc.skip>true</maven.javadoc.skip>

@@ -9,6 +9,17 @@
   <artifactId>lockstep-server</artifactId>
   <description>Consensus, storage, shard state machine, sandbox and operator commands.</description>
 
+  <properties>
+    <simulation.tests>
+      **/*SimulationTest.*, **/Randomized*Test.*, **/ArbitraryMessagesTest.*, **/WalCrashTest.*
+    </simulation.tests>
+    <process.tests>
+      **/*ProcessTest.*, lockstep/cli/**/*Test.*, lockstep/local/**/*Test.*, lockstep/monitoring/**/*Test.*,
+      lockstep/security/**/*Test.*, lockstep/testing/**/*Test.*, **/MonitorClientTest.*, **/ClientLimitsTest.*,
+      **/ClientMemoryTest.*, **/ResourceExhaustionTest.*
+    </process.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>lockstep</groupId>

@@ -26,8 +26,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PlantedBugsTest {
+  private record SimulatorJvm(int threadCount, int compilerLevel) {}
+
+  private static final int SHORT_SEED_COUNT = 200;
   private static final int MAX_SEED_COUNT = 20_000;
-  private static final int THREADS_PER_SIMULATOR = 4;
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final String SUCCESS = "exit code 0";
+  private static final List<String> CONTENTION_OPTIONS =
+      List.of(
+          "contention",
+          "--check-logs",
+          "--pattern=zipf",
+          "--rates=1000",
+          "--shards=8",
+          "--clients=8");
+
+  /** Most bugs are found before the optimizing compiler would repay its cost. */
+  private static final SimulatorJvm SHORT_SEARCH = new SimulatorJvm(Math.min(CORE_COUNT, 4), 1);
+
+  /** For one bug at a time that has survived the short search. */
+  private static final SimulatorJvm LONG_SEARCH = new SimulatorJvm(Math.min(CORE_COUNT, 24), 4);
 
   @ParameterizedTest
   @MethodSource("lockstep.simulation.PlantedBugs#listBugs")
@@ -40,14 +58,12 @@ class PlantedBugsTest {
   @EnabledIfSystemProperty(named = "plantedBugs", matches = "true")
   @TestFactory
   Stream<DynamicTest> simulatorFindsEachBug(@TempDir Path directory) {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    int threadCount = Math.min(coreCount, THREADS_PER_SIMULATOR);
-    ExecutorService executor = Executors.newFixedThreadPool(coreCount / threadCount);
+    ExecutorService executor =
+        Executors.newFixedThreadPool(CORE_COUNT / SHORT_SEARCH.threadCount());
     List<DynamicTest> tests = new ArrayList<>();
     for (PlantedBug bug : PlantedBugs.listBugs()) {
       Future<String> output =
-          executor.submit(
-              () -> findBug(bug, Files.createTempDirectory(directory, "bug"), threadCount));
+          executor.submit(() -> findBug(bug, Files.createTempDirectory(directory, "bug")));
       tests.add(
           dynamicTest(
               bug.description(),
@@ -64,32 +80,42 @@ class PlantedBugsTest {
   }
 
   /** Returns the simulator's output, and requires that its failing seed passes without the bug. */
-  private static String findBug(PlantedBug bug, Path directory, int threadCount)
+  private static String findBug(PlantedBug bug, Path directory)
       throws IOException, InterruptedException {
     Path classDirectory = Files.createDirectory(directory.resolve("classes"));
     bug.compileInto(classDirectory);
-    String output =
-        runSimulator(
-            bug,
-            classDirectory,
-            threadCount,
-            List.of("--max-failures=1", "--seeds=" + MAX_SEED_COUNT));
+    if (bug.needsContention()) {
+      return runSimulator(classDirectory, SHORT_SEARCH, CONTENTION_OPTIONS);
+    }
+    String output = searchSeeds(classDirectory, SHORT_SEARCH, 1, SHORT_SEED_COUNT);
+    if (output.endsWith(SUCCESS)) {
+      synchronized (LONG_SEARCH) {
+        output = searchSeeds(classDirectory, LONG_SEARCH, SHORT_SEED_COUNT + 1, MAX_SEED_COUNT);
+      }
+    }
     Matcher failure = Pattern.compile("seed (\\d+) failed: ").matcher(output);
     if (failure.lookingAt()) {
-      assertThat(
-              runSimulator(
-                  bug,
-                  directory,
-                  threadCount,
-                  List.of("--first-seed=" + failure.group(1), "--seeds=1")))
+      int seed = Integer.parseInt(failure.group(1));
+      assertThat(searchSeeds(directory, SHORT_SEARCH, seed, seed))
           .as("the same seed without the bug")
-          .endsWith("exit code 0");
+          .endsWith(SUCCESS);
     }
     return output;
   }
 
-  private static String runSimulator(
-      PlantedBug bug, Path classDirectory, int threadCount, List<String> seedOptions)
+  private static String searchSeeds(
+      Path classDirectory, SimulatorJvm jvm, int firstSeed, int lastSeed)
+      throws IOException, InterruptedException {
+    return runSimulator(
+        classDirectory,
+        jvm,
+        List.of(
+            "--max-failures=1",
+            "--first-seed=" + firstSeed,
+            "--seeds=" + (lastSeed - firstSeed + 1)));
+  }
+
+  private static String runSimulator(Path classDirectory, SimulatorJvm jvm, List<String> options)
       throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
@@ -99,28 +125,18 @@ class PlantedBugsTest {
                 "-n19",
                 JavaExecutable.PATH,
                 "-XX:+UseParallelGC",
-                "-XX:ActiveProcessorCount=" + threadCount,
-                // Most bugs are found before the optimizing compiler would repay its cost.
-                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=" + jvm.threadCount(),
+                "-XX:TieredStopAtLevel=" + jvm.compilerLevel(),
                 // A seed with large values keeps 600 MB alive: all replicas, disks and backups.
-                "-Xmx" + (threadCount + 1) + "g",
-                "-Xmn256m",
+                "-Xmx" + (jvm.threadCount() + 1) + "g",
+                "-Xmn" + Math.max(256, 64 * jvm.threadCount()) + "m",
                 // Otherwise the seed would fail, and the bug would count as found.
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 classDirectory + File.pathSeparator + System.getProperty("java.class.path"),
                 HarnessMain.class.getName(),
                 "simulate"));
-    command.addAll(
-        bug.needsContention()
-            ? List.of(
-                "contention",
-                "--check-logs",
-                "--pattern=zipf",
-                "--rates=1000",
-                "--shards=8",
-                "--clients=8")
-            : seedOptions);
+    command.addAll(options);
     Process simulator =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     String output = new String(simulator.getInputStream().readAllBytes(), UTF_8);
