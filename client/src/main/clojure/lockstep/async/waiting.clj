@@ -2,18 +2,17 @@
   "Lets the waiting operations of core.async throw when they fail on a Lockstep channel.
 
   A port can only give core.async a value, and is not told when its caller stops waiting. So this
-  wraps <!!, >!!, alts!! and do-alts, and the functions behind <!, >! and alts!. Calls without a
-  Lockstep channel go to the original functions."
+  wraps <!!, >!! and alts!!, and the functions behind <!, >! and alts!. Calls without a Lockstep
+  channel go to the original functions."
   (:require [clojure.core.async :as a]
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.ioc-macros :as ioc]
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
-            [lockstep.async.callers :refer [find-error-handler resume-go-block throw-in-go-block]])
+            [lockstep.async.selection :as selection])
   (:import [clojure.lang Var]
-           [java.util.concurrent CompletableFuture]
-           [lockstep.client.channel ChannelPort RemoteChannel UntakenOfferException]
-           [lockstep.client.runtime UncaughtErrors]))
+           [java.util.concurrent Executor LinkedBlockingQueue]
+           [lockstep.client.channel ChannelPort RemoteChannel]))
 
 (set! *warn-on-reflection* true)
 
@@ -21,7 +20,7 @@
   (instance? RemoteChannel port))
 
 (defn- any-remote? [clauses]
-  (some #(remote? (if (vector? %) (nth % 0 nil) %)) clauses))
+  (some (comp remote? selection/get-port) clauses))
 
 (defn- take-blocking [original port]
   (if (remote? port)
@@ -36,41 +35,33 @@
     (original port value)))
 
 (defn- await-selection
-  "Returns the value of selection. An interrupt withdraws the clauses, unless one has already won."
-  [^CompletableFuture selection parked-clause]
-  (try
-    (.get selection)
-    (catch InterruptedException e
-      (when (or (nil? parked-clause) (adapter/withdraw-clauses! parked-clause))
-        (throw e))
-      (.interrupt (Thread/currentThread))
-      (.join selection))))
-
-(defn- assign-taken-value!
-  "Records the calling thread as the taker, if a take from a Lockstep channel has won."
-  [[value port] clauses]
-  (when (and (remote? port) (some? value) (some #(identical? port %) clauses))
-    (.assignToCallingThread ^RemoteChannel port value)))
-
-(defn- start-alts
-  "Like adapter/start-alts, but starts again if that throws an UntakenOfferException."
-  [callback clauses options]
-  (or (try (adapter/start-alts callback clauses options)
-           (catch UntakenOfferException _ nil))
-      (recur callback clauses options)))
+  "Runs an alts! on this thread, and returns what selection/start-alts passes to finish. An interrupt
+  ends it once it has parked, unless a clause wins first; the thread then stays interrupted."
+  [clauses options]
+  (let [tasks (LinkedBlockingQueue.)
+        outcome (volatile! nil)
+        call (selection/start-alts clauses options (reify Executor (execute [_ task] (.add tasks task)))
+                                   #(vreset! outcome %))]
+    (loop [interruption nil]
+      (if @outcome
+        (when (and interruption (not (identical? interruption @outcome)))
+          (.interrupt (Thread/currentThread)))
+        (let [task (try (.take tasks) (catch InterruptedException e e))
+              interrupted? (instance? InterruptedException task)
+              interruption (or interruption (when interrupted? task))]
+          (when-not interrupted?
+            (.run ^Runnable task))
+          (when (and interruption (.isParked call))
+            (.select call (fn [] (.add tasks #(vreset! outcome interruption)))))
+          (recur interruption))))
+    @outcome))
 
 (defn- select-remote [clauses options]
-  (let [selection (CompletableFuture.)
-        finish #(.complete selection %)
-        callback (with-meta finish {:on-caller? true ::adapter/on-error finish})
-        [box parked-clause] (start-alts callback clauses options)
-        result (if box @box (await-selection selection parked-clause))]
-    (condp instance? result
-      UntakenOfferException (if (Thread/interrupted)
-                              (throw (InterruptedException.))
-                              (recur clauses options))
-      Throwable (throw result)
-      (doto result (assign-taken-value! clauses)))))
+  (let [outcome (await-selection clauses options)]
+    (cond
+      (= ::selection/restart outcome) (recur clauses options)
+      (instance? Throwable outcome) (throw outcome)
+      :else outcome)))
 
 (defn- select-blocking [original clauses & options]
   (if (any-remote? clauses)
@@ -78,79 +69,62 @@
         (select-remote clauses (apply hash-map options)))
     (apply original clauses options)))
 
+(defn- resume-go-block [state block value]
+  (ioc/aset-all! state ioc/VALUE-IDX value ioc/STATE-IDX block)
+  (ioc/run-state-machine-wrapped state))
+
+(defn- throw-in-go-block
+  "Continues the parked go block as its state machine does after an exception."
+  [state error]
+  (if-let [catch-block (first (ioc/aget-object state ioc/EXCEPTION-FRAMES))]
+    (resume-go-block state catch-block error)
+    (do (impl/close! (ioc/aget-object state ioc/USER-START-IDX))
+        (throw error))))
+
 (defn- park-go-block
-  "Calls start with a callback that resumes the go block. start returns a box if it has a result."
+  "Calls start with a handler that resumes the go block. start returns a box if it has a result."
   [state block start]
-  (when-let [box (start (with-meta #(resume-go-block state block %)
-                          {::adapter/on-error #(throw-in-go-block state %) ::adapter/go-state state}))]
+  (when-let [box (start (a/fn-handler (with-meta #(resume-go-block state block %)
+                                        {::adapter/on-error #(throw-in-go-block state %)})))]
     (ioc/aset-all! state ioc/VALUE-IDX @box ioc/STATE-IDX block)
     :recur))
 
 (defn- take-parking [original state block port]
   (if (remote? port)
-    (park-go-block state block #(impl/take! port (a/fn-handler %)))
+    (park-go-block state block #(impl/take! port %))
     (original state block port)))
 
 (defn- put-parking [original state block port value]
   (if (remote? port)
-    (park-go-block state block #(impl/put! port value (a/fn-handler %)))
+    (park-go-block state block #(impl/put! port value %))
     (original state block port value)))
 
-(defn- restart-in-go-block
-  "Calls start with the bindings of the parked go block of state, and callback with its result."
-  [state callback start]
-  (let [thread-frame (Var/getThreadBindingFrame)
-        resume (try
-                 (Var/resetThreadBindingFrame (ioc/aget-object state ioc/BINDINGS-IDX))
-                 (when-let [box (start)]
-                   (ioc/aset-object state ioc/BINDINGS-IDX (Var/getThreadBindingFrame))
-                   #(callback @box))
-                 (catch Throwable e #(throw-in-go-block state e))
-                 (finally (Var/resetThreadBindingFrame thread-frame)))]
-    (when resume (resume))))
+(def ^:private dispatch-executor
+  (reify Executor (execute [_ task] (dispatch/run task))))
 
-(defn- start-parking-alts [state callback clauses options]
-  (let [restart #(start-parking-alts state callback clauses options)
-        on-error #(if (instance? UntakenOfferException %)
-                    (restart-in-go-block state callback restart)
-                    (throw-in-go-block state %))]
-    (first (start-alts (vary-meta callback assoc ::adapter/on-error on-error) clauses options))))
+(defn- start-parking-alts
+  "Returns nil, which parks the go block. It holds no thread during a round trip."
+  [state block clauses options]
+  (selection/start-alts clauses options dispatch-executor
+                        #(cond
+                           (= ::selection/restart %) (start-parking-alts state block clauses options)
+                           (instance? Throwable %) (throw-in-go-block state %)
+                           :else (resume-go-block state block %)))
+  nil)
 
 (defn- select-parking [original state block clauses & options]
   (if (any-remote? clauses)
     (let [{:as option-map} options]
-      (park-go-block state block #(start-parking-alts state % clauses option-map)))
+      ;; The block may resume on another thread before its state machine has saved the bindings.
+      (ioc/aset-object state ioc/BINDINGS-IDX (Var/getThreadBindingFrame))
+      (start-parking-alts state block clauses option-map))
     (apply original state block clauses options)))
-
-(defn- start-callback-alts
-  "Like do-alts, but starts again if an unbuffered put has ended the clauses without a taker."
-  [callback clauses options]
-  (let [on-error (fn [error]
-                   (try
-                     (when-not (instance? UntakenOfferException error)
-                       (throw error))
-                     (when-let [box (start-callback-alts callback clauses options)]
-                       (callback @box))
-                     (catch Throwable e (UncaughtErrors/reportError e))))]
-    (first (start-alts (with-meta #(callback %) (assoc (meta callback) ::adapter/on-error on-error))
-                       clauses
-                       options))))
-
-(defn- select-with-callback
-  "Passes on the calls of adapter/start-alts, and those of direct-linked callers that wait."
-  [original callback clauses options]
-  (if (and (not (::adapter/gated? (meta clauses)))
-           (any-remote? clauses)
-           (not (find-error-handler callback)))
-    (start-callback-alts callback clauses options)
-    (original callback clauses options)))
 
 (defonce ^:private installation
   (delay
     (alter-var-root #'a/<!! (fn [original] #(take-blocking original %)))
     (alter-var-root #'a/>!! (fn [original] #(put-blocking original %1 %2)))
     (alter-var-root #'a/alts!! #(partial select-blocking %))
-    (alter-var-root #'a/do-alts (fn [original] #(select-with-callback original %1 %2 %3)))
     (alter-var-root #'ioc/take! (fn [original] #(take-parking original %1 %2 %3)))
     (alter-var-root #'ioc/put! (fn [original] #(put-parking original %1 %2 %3 %4)))
     (alter-var-root #'a/ioc-alts! #(partial select-parking %))))

@@ -3,10 +3,9 @@
   (:require [clojure.core.async :as a]
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
-            [lockstep.async.adapter :as adapter]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* connect-client create-name run-with-cluster
-                     take-value]]
+             :refer [*client* *other-client* catch-type connect-client create-name park-alts
+                     run-with-cluster take-value]]
             [lockstep.core :as ls]
             [lockstep.testing :as testing])
   (:import [java.io Closeable]
@@ -35,7 +34,7 @@
 (defn- start-waiting-call
   "Starts an alts! on channels, which puts its value and channels on output."
   [channels output]
-  (adapter/start-alts (with-meta #(a/put! output [(first %) channels]) {}) channels {}))
+  (park-alts channels #(a/put! output [(first %) channels])))
 
 ;; A value needs a put, a poll, an acknowledgement and the wait of the next call. That call also
 ;; renews its wait on each other channel from which a timer has removed the lost clause.
@@ -68,7 +67,7 @@
         [channel] (open-channels *client* [name])
         results (vec (repeatedly 300 a/promise-chan))]
     (doseq [result results]
-      (is (nil? (a/do-alts #(a/put! result (first %)) [channel (a/chan)] {}))))
+      (park-alts [channel (a/chan)] #(a/put! result (first %))))
     (let [writer (lsa/chan *other-client* name)]
       (dotimes [value 300] (a/put! writer value)))
     (is (= (range 300) (mapv take-value results)))))
@@ -81,8 +80,8 @@
       (dotimes [value 20]
         (let [local (a/chan 1)
               result (a/promise-chan)]
-          (is (nil? (a/do-alts identity [losing local] {})))
-          (is (nil? (a/do-alts #(a/put! result (first %)) [waiting] {})))
+          (park-alts [losing local] identity)
+          (park-alts [waiting] #(a/put! result (first %)))
           (a/>!! local :wins)
           (a/>!! (lsa/chan producer name) value)
           (is (= value (take-value result))))))))
@@ -102,44 +101,49 @@
   (doseq [buffer [nil (a/dropping-buffer 1) (a/sliding-buffer 1)]]
     (let [channel (lsa/auto-ack (lsa/chan *client* (create-name) buffer))
           results (a/chan 16)]
-      (dotimes [_ 16] (a/do-alts #(some->> (first %) (a/put! results)) [channel] {}))
+      (dotimes [_ 16] (park-alts [channel] #(some->> (first %) (a/put! results))))
       (dotimes [value 16] (if buffer (a/put! channel value) (is (a/offer! channel value))))
       (is (= (range 16) (sort (repeatedly 16 #(take-value results))))))))
 
-(defn- count-buffered-values [channel]
-  (:buffered (lsa/get-stats channel)))
-
-(deftest put-does-not-meet-the-take-of-its-own-call
+(deftest put-clause-on-an-unbuffered-channel-is-refused
   (let [channel (lsa/chan *client* (create-name))
-        timeout (a/timeout 500)]
-    (is (= [nil timeout] (a/alts!! [channel [channel :value] timeout] :priority true)))
-    (is (zero? (count-buffered-values channel)))))
+        taken (a/go (a/<! (lsa/auto-ack channel)))]
+    (doseq [options [[] [:priority true] [:default :none]]]
+      (is (= :lockstep/function-rejected
+             (catch-type (apply a/alts!! [[channel :refused] (a/chan)] options)))))
+    (is (= :lockstep/function-rejected (take-value (a/go (catch-type (a/alts! [[channel :refused]]))))))
+    (a/>!! channel :plain)
+    (is (= :plain (take-value taken)))))
 
-(deftest one-take-completes-only-one-of-two-unbuffered-puts
-  (dotimes [_ 20]
-    (let [names (repeatedly 2 create-name)
-          channels (mapv #(lsa/chan *client* %) names)
-          stop (a/chan)
-          puts (mapv #(a/thread (first (a/alts!! [[% :value] stop]))) channels)]
-      (is (= :value (first (a/alts!! (mapv #(lsa/chan *other-client* %) names)))))
-      (a/close! stop)
-      (is (= {true 1 nil 1} (frequencies (map take-value puts))))
-      (is (= [0 0] (map count-buffered-values channels))))))
+(deftest do-alts-is-refused-and-leaves-no-clause-active
+  (let [[channel] (open-channels *client* [(create-name)])
+        local (a/chan 1)]
+    (a/>!! channel :kept)
+    (doseq [clause [channel [channel :refused]]]
+      (is (thrown-with-msg? IllegalStateException #"use alts!"
+                            (a/do-alts identity [local clause] {:priority true}))))
+    (a/>!! local :local)
+    (is (= [:local :kept nil] (map a/poll! [local channel channel])))))
 
-(deftest calls-that-put-to-each-other-exchange-one-value
-  (doseq [same-channel? [false true]
-          _ (range 10)]
-    (let [first-name (create-name)
-          second-name (if same-channel? first-name (create-name))
-          start-call (fn [client output input]
-                       (let [clauses [[(lsa/chan client output) :value] (lsa/chan client input)]]
-                         (a/go (first (a/alts! clauses)))))
-          calls [(start-call *client* first-name second-name)
-                 (start-call *other-client* second-name first-name)]]
-      (is (= #{true :value} (set (map take-value calls)))))))
-
-(deftest more-unbuffered-puts-than-callback-threads-meet-their-takes
-  (let [channels (vec (repeatedly 400 #(lsa/chan *client* (create-name))))
+(deftest more-waiting-calls-than-callback-threads-exchange-their-values
+  (let [channels (vec (repeatedly 400 #(lsa/chan *client* (create-name) 1)))
         puts (mapv #(a/go (first (a/alts! [[% :value] (a/chan)]))) channels)
         takes (mapv #(a/go (first (a/alts! [% (a/chan)]))) channels)]
     (is (= {true 400 :value 400} (frequencies (map take-value (concat puts takes)))))))
+
+(deftest call-on-many-channels-finds-the-one-with-a-value
+  (let [channels (open-channels *client* (repeatedly 40 create-name))]
+    (doseq [options [[] [:priority true] [:default :none]]
+            channel (take-nth 13 channels)]
+      (a/>!! channel :value)
+      (is (= [:value channel] (apply a/alts!! channels options))))))
+
+(def ^:private ^:dynamic *label* :root)
+
+(deftest go-block-keeps-its-bindings-across-a-call
+  (let [idle (lsa/chan *client* (create-name) 1)
+        ready (doto (a/chan) a/close!)]
+    (dotimes [_ 200]
+      (is (= :bound (take-value (a/go (binding [*label* :bound]
+                                        (a/alts! [ready idle] :priority true)
+                                        *label*))))))))

@@ -84,16 +84,6 @@
     (is (= :lockstep/unavailable (await-value outcome)))
     (is (= [:first nil true] [(a/poll! channel) (a/poll! channel) (lsa/put! channel :third)]))))
 
-(deftest alts-throws-if-do-alts-drops-the-metadata-of-its-callback
-  (let [client (connect-client)
-        source (lsa/chan client (create-name))
-        do-alts a/do-alts
-        [_ outcome] (with-redefs [a/do-alts (fn [callback & arguments]
-                                              (apply do-alts #(callback %) arguments))]
-                      (start-blocked-thread #(a/alts!! [source])))]
-    (.close client)
-    (is (= :lockstep/unavailable (:type (ex-data (await-value outcome)))))))
-
 (deftest closing-the-client-makes-its-waiting-operations-throw
   (record-uncaught-errors
    (fn [messages]
@@ -101,13 +91,14 @@
            source (lsa/auto-ack (lsa/chan client (create-name)))
            sink (lsa/chan client (create-name))
            target (open-auto-ack 1)
+           full (doto (lsa/chan client (create-name) 1) (a/>!! 0))
            callback-results (atom [])
            threads (mapv start-blocked-thread [#(a/<!! source) #(a/>!! sink 1)
-                                               #(a/alts!! [source]) #(a/alts!! [[sink 1]])])
+                                               #(a/alts!! [source]) #(a/alts!! [[full 1]])])
            go-blocks [(a/go (catch-type (a/<! source)))
                       (a/go (catch-type (a/>! sink 1)))
                       (a/go (catch-type (a/alts! [source])))
-                      (a/go (catch-type (a/alts! [[sink 1]])))]]
+                      (a/go (catch-type (a/alts! [[full 1]])))]]
        (a/pipe source target)
        (a/take! source #(swap! callback-results conj %))
        (a/put! sink 1 #(swap! callback-results conj %))

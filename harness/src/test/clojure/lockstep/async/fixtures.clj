@@ -1,6 +1,7 @@
 (ns lockstep.async.fixtures
   "A cluster and two clients for the tests of one namespace."
   (:require [clojure.core.async :as a]
+            [lockstep.async.selection :as selection]
             [lockstep.core :as ls]
             [lockstep.testing :as testing])
   (:import [java.io Closeable]))
@@ -62,3 +63,10 @@
   [& body]
   `(try ~@body ::nothing-thrown
         (catch clojure.lang.ExceptionInfo e# (:type (ex-data e#)))))
+
+(defn park-alts
+  "Starts an alts! that passes its result to callback, and returns once all its clauses wait."
+  [clauses callback]
+  (let [executor (reify java.util.concurrent.Executor (execute [_ task] (future (.run task))))
+        call (selection/start-alts clauses {} executor callback)]
+    (wait-until #(.isParked call))))

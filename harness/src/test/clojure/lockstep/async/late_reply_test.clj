@@ -59,6 +59,13 @@
     (is (nil? (resolve-late-reply #(lsa/ack! channel :permit))))
     (is (nil? (lsa/ack! channel (take-value channel))))))
 
+(deftest unanswered-poll-throws-and-its-value-is-redelivered
+  (doseq [poll [a/poll! #(a/alts!! [% (a/timeout 10)] :priority true) #(a/alts!! [%] :default :none)]]
+    (let [channel (open-channel {:id 1})]
+      (lsa/get-stats channel)
+      (is (= :lockstep/not-applied (resolve-late-reply #(poll channel))))
+      (is (= 2 (lsa/delivery-count channel (take-value channel)))))))
+
 (deftest resolved-channel-operations-return-their-usual-results
   (let [channel-name (create-name)
         channel (lsa/chan *short-timeout-client* channel-name 1)]

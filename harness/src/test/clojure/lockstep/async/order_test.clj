@@ -4,7 +4,7 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* await-value create-name take-value wait-until]]
+             :refer [*client* *other-client* await-value create-name park-alts take-value wait-until]]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
            [java.time Duration]
@@ -73,7 +73,7 @@
           unrelated (lsa/chan *client* (create-name))
           counter (ls/atom *client* (create-name) 0)
           signal (a/chan)]
-      (is (nil? (a/do-alts identity [channel signal] {})))
+      (park-alts [channel signal] identity)
       (a/close! signal)
       (a/>!! (lsa/chan *other-client* (str (.getName ^RemoteChannel channel))) :remote)
       ;; Notices arrive between the calls, and each commit bounds their delay.

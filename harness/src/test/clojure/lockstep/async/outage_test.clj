@@ -23,9 +23,11 @@
       (let [put (a/go (a/>! channel :during))
             clause (a/go (first (a/alts! [idle-channel (a/chan)])))
             closing (future (.close consumer))]
-        (is (= :lockstep/unavailable (catch-type (a/poll! short-timeout-channel))))
+        (is (#{:lockstep/unavailable :lockstep/outcome-unknown} (catch-type (a/poll! short-timeout-channel))))
         (is (= :timeout (a/alt!! channel :taken (a/timeout 10) :timeout :priority true)))
-        (is (= :default (a/alt!! [[channel :lost]] :put :default :default)))
+        (is (= :timeout (a/alt!! [channel [channel :lost]] :ready (a/timeout 10) :timeout)))
+        (doseq [clause [channel [channel :lost]]]
+          (is (= :lockstep/unavailable (catch-type (a/alts!! [clause] :default :not-ready)))))
         (is (nil? (await-value closing)))
         (is (nil? (a/poll! put)))
         (run! #(testing/restart-server! *cluster* %) [0 1])

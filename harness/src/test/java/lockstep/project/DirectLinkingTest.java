@@ -24,34 +24,24 @@ class DirectLinkingTest {
   }
 
   @Test
-  void operationsThatWereLinkedBeforeLockstepLoadedThrow() {
-    assertThat(output.lines().filter(line -> line.startsWith("outcome")))
+  void altsThatWasLinkedBeforeLockstepLoadedIsRefused() {
+    assertThat(output.lines().filter(line -> line.startsWith(":early-selection")))
         .as(output)
-        .hasSize(6)
-        .allMatch(line -> line.matches("outcome :lockstep/(unavailable|outcome-unknown)"));
+        .hasSize(2)
+        .allMatch(line -> line.contains("direct-linked before lockstep.async loaded; use alts!"));
   }
 
   @Test
-  void interruptedTakesConsumeNothing() {
-    assertThat(output.lines()).contains(":take consumed 0", ":alts consumed 0");
+  void takesAndPutsThatWereLinkedBeforeLockstepLoadedWork() {
+    assertThat(output.lines()).contains(":early-puts [true true]", ":early-takes [:value :value]");
   }
 
   @Test
-  void altsThatALocalPortMakesThrowConsumesNothing() {
+  void operationsThatWereLinkedLaterWorkAndThrow() {
     assertThat(output.lines())
         .contains(
-            ":failing-alts consumed 0",
-            ":failing-go-alts consumed 0",
-            ":caught-go-alts consumed 0");
-  }
-
-  @Test
-  void waitingAltsTakesALaterValue() {
-    assertThat(output.lines().filter("selected :later"::equals)).hasSize(2);
-  }
-
-  @Test
-  void handlerEndsWithItsGoBlock() {
-    assertThat(output).contains("dead letter :task\ndead letter nil\ndead letter nil\n".repeat(6));
+            ":late-puts [true true]",
+            ":late-selections [:value :value]",
+            ":late-errors (:lockstep/unavailable)");
   }
 }

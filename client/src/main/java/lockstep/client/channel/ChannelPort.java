@@ -3,7 +3,9 @@ package lockstep.client.channel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import lockstep.client.core.Selection;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.PutOptions;
@@ -12,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a core.async port on a {@link RemoteChannel}. Called by lockstep.async. A
- * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result. The
- * result of a take with a callback or in an {@code alts!} is its {@link Delivery}.
+ * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result.
  */
 public final class ChannelPort {
   /** The delay with which a value that cannot be decoded is given back. */
@@ -38,20 +39,21 @@ public final class ChannelPort {
                 channel.getName(),
                 channels.core.getBudget().deliveries,
                 outcome.countPayloadBytes(),
-                () -> finishTake(channel, outcome, callback)));
+                () -> finishTake(channel, outcome, callback, () -> startTake(channel, callback))));
   }
 
+  /** Runs {@code restart} in place of {@code callback} if the value cannot be decoded. */
   private static void finishTake(
-      RemoteChannel<?> channel, TakeOutcome outcome, PortCallback callback) {
+      RemoteChannel<?> channel, TakeOutcome outcome, PortCallback callback, Runnable restart) {
     if (!(outcome instanceof TakeOutcome.Taken taken)) {
       PortCallback.deliver(callback, () -> acceptValue(channel, outcome));
       return;
     }
     Delivery<?> delivery = decodeOrSkip(channel, taken);
     if (delivery == null) {
-      startTake(channel, callback);
+      restart.run();
     } else {
-      callback.handleResult(delivery);
+      callback.handleResult(delivery.getValue());
     }
   }
 
@@ -71,13 +73,13 @@ public final class ChannelPort {
     }
   }
 
-  static @Nullable Object acceptValue(RemoteChannel<?> channel, TakeOutcome outcome) {
+  private static @Nullable Object acceptValue(RemoteChannel<?> channel, TakeOutcome outcome) {
     Delivery<?> delivery = channel.accept(outcome);
     return delivery == null ? null : delivery.getValue();
   }
 
   /** Returns null, after reporting the error, for a value that this process cannot decode. */
-  static @Nullable Delivery<?> decodeOrSkip(RemoteChannel<?> channel, TakeOutcome.Taken taken) {
+  private static @Nullable Delivery<?> decodeOrSkip(RemoteChannel<?> channel, TakeOutcome.Taken taken) {
     try {
       return channel.decode(taken);
     } catch (Throwable e) {
@@ -87,18 +89,9 @@ public final class ChannelPort {
     }
   }
 
-  /**
-   * Takes without waiting for a value; returns null if there is none. The result is a delivery if
-   * the caller must add it to its {@link CallerContext#TAKEN_DELIVERIES}.
-   */
+  /** Takes without waiting for a value; returns null if there is none. */
   public static @Nullable Completed poll(RemoteChannel<?> channel) {
-    Delivery<?> delivery = channel.pollWithoutTaker();
-    // A go block or a callback shares its thread with unrelated ones.
-    if (CallerContext.needsConveyance(delivery)
-        && !CallerContext.captureContext().takenDeliveries.isEmpty()) {
-      return new Completed(delivery);
-    }
-    channel.channels.getHeldDeliveries().assignToCallingThread(delivery);
+    Delivery<?> delivery = channel.poll();
     return delivery == null ? null : new Completed(delivery.getValue());
   }
 
@@ -160,15 +153,66 @@ public final class ChannelPort {
     return isAccepted == null ? null : new Completed(isAccepted);
   }
 
-  /** Runs a take clause of an {@code alts!}; returns null if it did not complete at once. */
-  public static @Nullable Completed selectTake(RemoteChannel<?> channel, PortHandler handler) {
-    channel.requireTakeAdmission();
-    return new TakeClause(channel, handler).start();
+  /**
+   * Implements {@link Selection.Clause#start} for a take. If it wins, the selection's executor
+   * calls {@code callback}, or {@code restart} for a value that cannot be decoded.
+   */
+  public static boolean startTakeClause(
+      RemoteChannel<?> channel, Selection selection, PortCallback callback, Runnable restart) {
+    Channels channels = channel.channels;
+    return channels.core.startTakeClause(
+        selection,
+        channel.getName(),
+        channels.runtime.getTimeoutNanos(),
+        TakeOutcome.createHandler(
+            outcome ->
+                selection
+                    .getExecutor()
+                    .execute(
+                        channels
+                            .core
+                            .getBudget()
+                            .deliveries
+                            .chargeUntilRun(
+                                outcome.countPayloadBytes(),
+                                () -> finishTake(channel, outcome, callback, restart)))));
   }
 
-  /** Runs a put clause of an {@code alts!}; returns null if it did not complete at once. */
-  public static @Nullable Completed selectPut(
-      RemoteChannel<?> channel, Object value, PortHandler handler) {
-    return new PutClause(channel, value, handler).start();
+  /** Like {@link #startTakeClause}, for a put. */
+  public static boolean startPutClause(
+      RemoteChannel<?> channel, Selection selection, Object value, PortCallback callback) {
+    Channels channels = channel.channels;
+    ChannelWriter.ReservedPut put = channel.writer.prepareReservedPut(value);
+    selection.addEndAction(
+        channels.core.getBudget().puts.chargeUntilRun(put.byteCount(), () -> {}));
+    Executor executor = selection.getExecutor();
+    ChannelWriter.PutListener listener =
+        result -> executor.execute(() -> PortCallback.deliver(callback, result));
+    return channels.core.startPutClause(
+        selection,
+        channel.getName(),
+        channels.runtime.getTimeoutNanos(),
+        ReserveOutcome.createHandler(
+            outcome -> executor.execute(() -> finishPutClause(channel, put, outcome, listener))));
+  }
+
+  private static void finishPutClause(
+      RemoteChannel<?> channel,
+      ChannelWriter.ReservedPut put,
+      ReserveOutcome outcome,
+      ChannelWriter.PutListener listener) {
+    try {
+      if (outcome instanceof ReserveOutcome.Granted granted) {
+        put.action().accept(granted.reservation(), listener);
+      } else {
+        channel.writer.throwIfFailed(outcome);
+        listener.handleOutcome(() -> false);
+      }
+    } catch (RuntimeException | Error e) {
+      listener.handleOutcome(
+          () -> {
+            throw e;
+          });
+    }
   }
 }

@@ -34,9 +34,8 @@ final class ChannelWriter {
     void handleOutcome(Supplier<Boolean> outcome);
   }
 
-  /** A checked value, or null with a transducer, and the step that puts it in reserved room. */
-  record ReservedPut(
-      byte @Nullable [] encodedValue, BiConsumer<PutReservation, PutListener> action) {}
+  /** A checked put of {@code byteCount} encoded bytes; {@code action} puts it in reserved room. */
+  record ReservedPut(int byteCount, BiConsumer<PutReservation, PutListener> action) {}
 
   /** Marks a put that fails during a shortage of disk or heap, where others wait. */
   record RefusalListener(PutListener delegate) implements PutListener {
@@ -149,7 +148,6 @@ final class ChannelWriter {
   Cancellable put(Object value, PutOptions options, boolean isCallerWaiting, PutListener listener) {
     requireValue(value);
     requireAdmission(isCallerWaiting);
-    channels.parkedClauses.removeInactive(name);
     Operation put =
         transducer == null
             ? new Operation.Put(name, encode(value, options))
@@ -166,9 +164,8 @@ final class ChannelWriter {
    */
   boolean putEncodedValue(byte[] encoded) {
     requireAdmission(/* isCallerWaiting= */ true);
-    channels.parkedClauses.removeInactive(name);
     PendingResult<Boolean> pending = runtime.createPendingResult();
-    submitEncodedValue(encoded, pending::complete);
+    submit(new Operation.Put(name, encoded), createHandler(pending::complete));
     return pending.await();
   }
 
@@ -182,16 +179,11 @@ final class ChannelWriter {
     requireAdmission(/* isCallerWaiting= */ true);
     if (transducer != null) {
       return new ReservedPut(
-          null, (reservation, listener) -> putOutputs(transducer, value, reservation, listener));
+          0, (reservation, listener) -> putOutputs(transducer, value, reservation, listener));
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
-        encoded, (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
-  }
-
-  /** Starts a put that has passed the admission, past any transducer. */
-  void submitEncodedValue(byte[] encoded, PutListener listener) {
-    submit(new Operation.Put(name, encoded), createHandler(listener));
+        encoded.length, (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
   }
 
   private void putOutputs(
@@ -266,7 +258,6 @@ final class ChannelWriter {
    * resultIfFull}.
    */
   @Nullable Boolean offer(Object value, @Nullable Boolean resultIfFull) {
-    channels.parkedClauses.removeInactive(name);
     if (transducer == null) {
       Function<Result, @Nullable Boolean> decoder =
           result ->
@@ -328,18 +319,19 @@ final class ChannelWriter {
 
   /** Reserves room without parking. Throws if the shard does not answer within the timeout. */
   private ReserveOutcome reserveNow() {
-    ReserveOutcome outcome = startReserving(runtime.getTimeoutNanos()).join();
-    if (outcome instanceof ReserveOutcome.Failed failed) {
-      throw ClientRuntime.createException(failed.failure(), describePut());
-    }
-    return outcome;
-  }
-
-  CompletableFuture<ReserveOutcome> startReserving(long timeoutNanos) {
     CompletableFuture<ReserveOutcome> outcome = new CompletableFuture<>();
     channels.core.reserve(
-        name, false, timeoutNanos, ReserveOutcome.createHandler(outcome::complete));
-    return outcome;
+        name, false, runtime.getTimeoutNanos(), ReserveOutcome.createHandler(outcome::complete));
+    throwIfFailed(outcome.join());
+    return outcome.join();
+  }
+
+  void throwIfFailed(ReserveOutcome outcome) {
+    if (outcome instanceof ReserveOutcome.Failed failed) {
+      throw ClientRuntime.createException(failed.failure(), describePut());
+    } else if (outcome instanceof ReserveOutcome.Refused refused) {
+      runtime.requireSuccess(refused.result());
+    }
   }
 
   boolean probeClosed() {
@@ -350,7 +342,6 @@ final class ChannelWriter {
   }
 
   PendingResult<@Nullable Void> close() {
-    channels.parkedClauses.removeInactive(name);
     wasClosed.set(true);
     return execute(
         new Operation.CloseChannel(name),

@@ -3,7 +3,6 @@ package lockstep.client.channel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
@@ -23,13 +22,8 @@ public final class Channels {
   final Store store;
   final CallEncoder encoder;
   final boolean doHandlersFailFast;
-  final ParkedClauses parkedClauses;
-  final ShardProbes probes;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
   final Object token = new Object();
-
-  /** Measures, in nanoseconds, how long a {@link ClauseOffer} has waited. Tests replace it. */
-  volatile LongSupplier offerClock = System::nanoTime;
 
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;
@@ -43,8 +37,6 @@ public final class Channels {
     this.core = runtime.getCore();
     this.store = store;
     this.heldDeliveries = new HeldDeliveries(token, core);
-    this.probes = new ShardProbes(core);
-    this.parkedClauses = new ParkedClauses(runtime);
     this.orderedExecutor = new OrderedExecutor(runtime.getPortExecutor());
   }
 
@@ -86,14 +78,7 @@ public final class Channels {
    */
   void executeInOrder(
       ObjectName channel, ClientMemoryBudget.Share share, int payloadBytes, Runnable task) {
-    long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + (long) payloadBytes;
-    share.addUsage(byteCount);
-    orderedExecutor.execute(
-        channel,
-        () -> {
-          share.addUsage(-byteCount);
-          task.run();
-        });
+    orderedExecutor.execute(channel, share.chargeUntilRun(payloadBytes, task));
   }
 
   boolean isClosed() {

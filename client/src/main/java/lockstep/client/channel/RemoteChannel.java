@@ -60,7 +60,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   final Channels channels;
   final ChannelWriter writer;
-  volatile ClauseLookahead.@Nullable Group clauseGroup;
   private final ObjectName name;
   private final boolean isAutoAck;
   private volatile boolean isPromise;
@@ -286,7 +285,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   Cancellable startTake(Consumer<TakeOutcome> receiver) {
     LocalTransaction.checkClusterAccess(this);
-    channels.parkedClauses.removeInactive(name);
     return channels.core.take(name, TakeOutcome.createHandler(receiver));
   }
 
@@ -297,15 +295,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   @Nullable Delivery<T> pollWithoutTaker() {
     LocalTransaction.checkClusterAccess(this);
-    return accept(startPoll().join());
-  }
-
-  CompletableFuture<TakeOutcome> startPoll() {
-    channels.parkedClauses.removeInactive(name);
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     channels.core.poll(
         name, channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
-    return outcome;
+    return accept(outcome.join());
   }
 
   /** Hands what a take got to the application. A value that cannot be decoded is given back. */

@@ -14,6 +14,9 @@ sealed interface ReserveOutcome {
 
   record Full() implements ReserveOutcome {}
 
+  /** The channel is unbuffered, or a limit of the shard is reached. */
+  record Refused(Result.Failed result) implements ReserveOutcome {}
+
   record Failed(RequestFailure failure) implements ReserveOutcome {}
 
   /** Returns a handler that passes the outcome to {@code receiver}, on the event loop. */
@@ -29,8 +32,7 @@ sealed interface ReserveOutcome {
         if (RemoteChannel.isClosedResult(result)) {
           receiver.accept(new Closed());
         } else if (result instanceof Result.Failed failed) {
-          handleFailure(
-              new RequestFailure(RequestFailure.Kind.LIMIT_EXCEEDED, failed.message(), null));
+          receiver.accept(new Refused(failed));
         } else {
           receiver.accept(new Full());
         }

@@ -167,6 +167,21 @@ public final class ClientCore {
     commands.addTake(new Poll(commands, channel, timeoutNanos, handler));
   }
 
+  /**
+   * Implements {@link Selection.Clause#start} for a take. {@code handler} is called only if the
+   * clause wins, on any thread. The timeout applies to each round trip.
+   */
+  public boolean startTakeClause(
+      Selection selection, ObjectName channel, long timeoutNanos, TakeHandler handler) {
+    return new TakeClause(commands, selection, channel, timeoutNanos, handler).start();
+  }
+
+  /** Like {@link #startTakeClause}, for a put. */
+  public boolean startPutClause(
+      Selection selection, ObjectName channel, long timeoutNanos, PutReservation.Handler handler) {
+    return new PutClause(this, commands, selection, channel, timeoutNanos, handler).start();
+  }
+
   /** Reserves room for one value; waits for room only if {@code canPark}. */
   public Cancellable reserve(
       ObjectName channel, boolean canPark, long timeoutNanos, PutReservation.Handler handler) {

@@ -64,6 +64,16 @@ public final class ClientMemoryBudget {
       usedBytes.addAndGet(byteCount);
     }
 
+    /** Charges an item with {@code payloadBytes}; the result releases it and runs {@code task}. */
+    public Runnable chargeUntilRun(long payloadBytes, Runnable task) {
+      long byteCount = OVERHEAD_BYTES + payloadBytes;
+      addUsage(byteCount);
+      return () -> {
+        addUsage(-byteCount);
+        task.run();
+      };
+    }
+
     public long getUsedBytes() {
       return usedBytes.get();
     }

@@ -5,7 +5,6 @@ import java.util.function.LongFunction;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Room for one value in a channel. Once it is granted, call {@link #put} or {@link #cancel}.
@@ -20,8 +19,6 @@ public final class PutReservation implements Cancellable {
   private long sessionId;
 
   private boolean isEnded;
-  private volatile boolean isUnbuffered;
-  private @Nullable Request putRequest;
 
   /** Receives the outcome. Exactly one method is called, once, on the event loop. */
   public interface Handler {
@@ -78,8 +75,7 @@ public final class PutReservation implements Cancellable {
   }
 
   private void reportResult(Result result, Handler handler) {
-    isUnbuffered = result instanceof Result.ChannelOpened;
-    if (!(result instanceof Result.Done) && !isUnbuffered) {
+    if (!(result instanceof Result.Done)) {
       handler.handleRefused(result);
       return;
     }
@@ -90,11 +86,6 @@ public final class PutReservation implements Cancellable {
     } else {
       handler.handleGranted(this);
     }
-  }
-
-  /** Returns whether the room is a taker, so that {@link #put} can end in {@code WouldBlock}. */
-  public boolean isUnbuffered() {
-    return isUnbuffered;
   }
 
   /** Puts {@code value} in the reserved room; as an ordinary put if the reservation has ended. */
@@ -111,8 +102,7 @@ public final class PutReservation implements Cancellable {
             ClientSession session = router.getShard(channel).getSession();
             long sequence = session.getId() == sessionId ? request.sequence : 0;
             isEnded = true;
-            putRequest =
-                session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
+                            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
           }
 
           @Override
@@ -129,17 +119,6 @@ public final class PutReservation implements Cancellable {
         () -> {
           if (!isEnded) {
             isEnded = true;
-            release();
-          }
-        });
-  }
-
-  /** Abandons the put unless it has ended. Its handler learns whether it took effect. */
-  public void cancelPut() {
-    commands.addAction(
-        () -> {
-          if (putRequest != null && putRequest.session != null && putRequest.isHandlerPending()) {
-            putRequest.session.cancel(putRequest);
             release();
           }
         });

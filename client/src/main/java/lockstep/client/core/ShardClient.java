@@ -257,6 +257,15 @@ final class ShardClient {
         && !isReachable();
   }
 
+  /** Like {@link #isUnreachable}, but also if this client reaches no shard, or no server. */
+  boolean isKnownUnreachable() {
+    ServerConnection gateway = pool.getGateway();
+    return connection == null
+        && retryDelayNanos >= MAX_RETRY_DELAY_NANOS
+        && (gateway == null || gateway.getStatus().unreachableShards().contains(index))
+        && !isReachable();
+  }
+
   /** Returns whether the gateway reports an outage of this shard, though not of all. */
   boolean hasOutage() {
     ServerConnection gateway = pool.getGateway();

@@ -11,8 +11,8 @@ import lockstep.protocol.ServerMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The takes of one session: its taker epoch, and a {@link TakeQueue} for each channel. Changes of
- * demand are sent once per cycle of the loop, or before a later request that could observe them.
+ * The takes of one session: its taker epoch, and the {@link TakeQueue} and the {@link ParkedTakes}
+ * of each channel. Changes of demand are sent once per cycle of the loop, or before a later request that could observe them.
  */
 final class Takers {
   /** Stands for the first epoch in demand that is submitted before the session is open. */
@@ -22,6 +22,7 @@ final class Takers {
   final ClientMemoryBudget.Share memory;
   final ClientScheduler scheduler;
   private final Map<ObjectName, TakeQueue> queues = new LinkedHashMap<>();
+  private final Map<ObjectName, ParkedTakes> parkedTakes = new LinkedHashMap<>();
 
   /** The queues whose demand may differ from their takes. */
   private final ArrayDeque<TakeQueue> changedQueues = new ArrayDeque<>();
@@ -30,6 +31,7 @@ final class Takers {
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
   private long lastDeliveryNumber;
   private long reattachCount;
+  private long parkedClauseCount;
   private boolean isSendingDemand;
 
   Takers(ClientSession session, ClientScheduler scheduler, ClientMemoryBudget.Share memory) {
@@ -62,6 +64,31 @@ final class Takers {
     getQueue(take.channel).cancel(take);
   }
 
+  void park(TakeClause clause) {
+    if (clause.number == 0) {
+      clause.number = ++parkedClauseCount;
+      clause.selection.addEndAction(() -> clause.commands.addAction(() -> unpark(clause)));
+    }
+    parkedTakes.computeIfAbsent(clause.channel, name -> new ParkedTakes(this, name)).add(clause);
+  }
+
+  private void unpark(TakeClause clause) {
+    ParkedTakes parked = parkedTakes.get(clause.channel);
+    if (parked != null) {
+      parked.remove(clause);
+    }
+  }
+
+  void removeParkedTakes(ParkedTakes parked) {
+    parkedTakes.remove(parked.channel, parked);
+  }
+
+  /** Returns whether a clause has just found {@code channel} empty, or still waits on it. */
+  boolean wasEmpty(ObjectName channel) {
+    ParkedTakes parked = parkedTakes.get(channel);
+    return parked != null && parked.wasEmpty;
+  }
+
   void markChanged(TakeQueue queue) {
     if (!queue.isChanged) {
       if (changedQueues.isEmpty()) {
@@ -76,6 +103,18 @@ final class Takers {
   void sendDemandBefore(Operation operation) {
     if (!(operation instanceof Operation.Ack)) {
       sendDemand();
+    }
+    if (!parkedTakes.isEmpty()
+        && operation instanceof Operation.ChannelOperation other
+        && !(other instanceof Operation.Settlement
+            || other instanceof Operation.Poll
+            || other instanceof Operation.AwaitNotice
+            || other instanceof Operation.ReduceNotices)) {
+      // It must not see a clause that has lost as a taker.
+      ParkedTakes parked = parkedTakes.get(other.channel());
+      if (parked != null) {
+        parked.closeIfUnused();
+      }
     }
   }
 
@@ -163,6 +202,7 @@ final class Takers {
 
   void failAll(RequestFailure failure) {
     List.copyOf(queues.values()).forEach(queue -> queue.failAll(failure));
+    List.copyOf(parkedTakes.values()).forEach(parked -> parked.failAll(failure));
     sendDemand();
   }
 }

@@ -28,7 +28,6 @@ public final class CallbackPool {
   // Separate pools, because a callback of one kind often waits for a callback of another.
   static final CallbackPool FUTURES = new CallbackPool("lockstep-callback");
   static final CallbackPool PORTS = new CallbackPool("lockstep-port");
-  static final CallbackPool PUT_CLAUSES = new CallbackPool("lockstep-put-clause");
   static final CallbackPool WATCHES = new CallbackPool("lockstep-watch");
 
   private final String name;

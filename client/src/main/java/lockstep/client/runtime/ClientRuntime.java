@@ -44,7 +44,6 @@ public final class ClientRuntime {
   private final long timeoutNanos;
   private final Executor callbackExecutor = CallbackPool.FUTURES.createExecutor();
   private final Executor portExecutor = CallbackPool.PORTS.createExecutor();
-  private final Executor putClauseExecutor = CallbackPool.PUT_CLAUSES.createExecutor();
   private final Executor watchExecutor = CallbackPool.WATCHES.createExecutor();
 
   public ClientRuntime(ClientCore core, ValueCodec codec, long timeoutNanos) {
@@ -69,11 +68,6 @@ public final class ClientRuntime {
   /** Returns the executor for core.async's callbacks and the client's own work. */
   public Executor getPortExecutor() {
     return portExecutor;
-  }
-
-  /** Returns the executor of the puts in {@code alts!}, which can wait for a port's callback. */
-  public Executor getPutClauseExecutor() {
-    return putClauseExecutor;
   }
 
   public Executor getWatchExecutor() {

@@ -1,0 +1,134 @@
+package lockstep.client.core;
+
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A take in an {@code alts!}. It registers no demand, which could consume a value after another
+ * clause has won. It polls while it holds the lock of its {@link Selection}, and between polls it
+ * is one of the {@link ParkedTakes}, where it holds nothing.
+ */
+final class TakeClause extends RemoteClause {
+  private final TakeHandler handler;
+
+  /** Its position among the session's parked clauses; 0 until it parks for the first time. */
+  long number;
+
+  TakeClause(
+      CommandQueue commands,
+      Selection selection,
+      ObjectName channel,
+      long timeoutNanos,
+      TakeHandler handler) {
+    super(commands, selection, channel, timeoutNanos, handler);
+    this.handler = handler;
+  }
+
+  @Override
+  @Nullable Cancellable startProbe(ClientSession session) {
+    if (selection.mode == Selection.Mode.UNORDERED && session.takers.wasEmpty(channel)) {
+      selection.resume();
+    } else if (session.isAttached()) {
+      startFirstPoll();
+    } else {
+      return awaitSession(session);
+    }
+    return null;
+  }
+
+  /** A poll that waits for a leader would hold up the other clauses, so this has no effect. */
+  private Cancellable awaitSession(ClientSession session) {
+    return session.submitInternal(
+        new Operation.ReduceNotices(channel, 0),
+        ClientScheduler.computeDeadline(commands.scheduler.getTime(), timeoutNanos),
+        new ResultHandler() {
+          @Override
+          public void handleResult(Result result) {
+            if (tryFinishProbe()) {
+              startFirstPoll();
+            }
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            if (tryFinishProbe()) {
+              handleProbeFailure(RequestFailure.createUnavailable(failure.message()));
+            }
+          }
+        });
+  }
+
+  private void startFirstPoll() {
+    tryPoll(this::startFirstPoll, selection::resume, () -> {});
+  }
+
+  @Override
+  void startParking(ClientSession session) {
+    session.takers.park(this);
+  }
+
+  /**
+   * Polls, unless the call has ended or is locked, and returns whether it does.
+   *
+   * @param retry runs when a locked call is unlocked
+   * @param onNotReady runs if the clause does not win by the poll
+   * @param onFailure runs first if the shard may not have applied the poll
+   */
+  boolean tryPoll(Runnable retry, Runnable onNotReady, Runnable onFailure) {
+    if (!selection.tryLock(this, retry)) {
+      return false;
+    } else if (!selection.isActive()) {
+      selection.unlock();
+      return false;
+    }
+    commands.addTake(
+        new Poll(
+            commands,
+            channel,
+            timeoutNanos,
+            new TakeHandler() {
+              @Override
+              public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+                commitAndUnlock();
+                handler.handleDelivery(delivery, epoch);
+              }
+
+              @Override
+              public void handleDrained() {
+                commitAndUnlock();
+                handler.handleDrained();
+              }
+
+              @Override
+              public void handleEmpty() {
+                selection.unlock();
+                onNotReady.run();
+              }
+
+              @Override
+              public void handleFailure(RequestFailure failure) {
+                onFailure.run();
+                if (selection.mode != Selection.Mode.DEFAULT && isTransient(failure)) {
+                  handleEmpty();
+                } else {
+                  commitAndUnlock();
+                  handler.handleFailure(failure);
+                }
+              }
+            }));
+    return true;
+  }
+
+  private void commitAndUnlock() {
+    selection.commit();
+    selection.unlock();
+  }
+
+  /** Lets this parked clause win with the end of its channel. */
+  void selectDrained() {
+    selection.select(handler::handleDrained);
+  }
+}
