@@ -79,7 +79,8 @@ public final class ChannelPort {
   }
 
   /** Returns null, after reporting the error, for a value that this process cannot decode. */
-  private static @Nullable Delivery<?> decodeOrSkip(RemoteChannel<?> channel, TakeOutcome.Taken taken) {
+  private static @Nullable Delivery<?> decodeOrSkip(
+      RemoteChannel<?> channel, TakeOutcome.Taken taken) {
     try {
       return channel.decode(taken);
     } catch (Throwable e) {

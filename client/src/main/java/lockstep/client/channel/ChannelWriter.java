@@ -183,7 +183,8 @@ final class ChannelWriter {
     }
     byte[] encoded = encode(value, PutOptions.DEFAULTS);
     return new ReservedPut(
-        encoded.length, (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
+        encoded.length,
+        (reservation, listener) -> reservation.put(encoded, createHandler(listener)));
   }
 
   private void putOutputs(

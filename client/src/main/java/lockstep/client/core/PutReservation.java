@@ -102,7 +102,7 @@ public final class PutReservation implements Cancellable {
             ClientSession session = router.getShard(channel).getSession();
             long sequence = session.getId() == sessionId ? request.sequence : 0;
             isEnded = true;
-                            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
+            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
           }
 
           @Override

@@ -6,9 +6,9 @@ import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A clause of a {@link Selection} on a channel. It <i>probes</i>, which asks the shard whether it is
- * ready, and otherwise <i>parks</i> there. A shard that does not answer is never taken for an empty
- * or a full channel by a call with a default; that call fails.
+ * A clause of a {@link Selection} on a channel. It <i>probes</i>, which asks the shard whether it
+ * is ready, and otherwise <i>parks</i> there. A shard that does not answer is never taken for an
+ * empty or a full channel by a call with a default; that call fails.
  */
 abstract class RemoteClause {
   private static final long REACHABILITY_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

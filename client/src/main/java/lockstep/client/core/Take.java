@@ -25,6 +25,9 @@ final class Take extends ClientCommand implements Cancellable {
   final ObjectName channel;
   State state = State.STARTING;
 
+  /** The session's requests from this sequence number on were sent after the take started. */
+  long firstSequence;
+
   /** The request that carries this take's unit of demand, or null while it has none. */
   @Nullable Request demandRequest;
 

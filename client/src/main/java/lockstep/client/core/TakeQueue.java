@@ -78,6 +78,7 @@ final class TakeQueue {
   }
 
   void add(Take take) {
+    take.firstSequence = session.getNextSequence();
     unrequestedTakes.add(take);
     takers.markChanged(this);
   }
@@ -124,18 +125,13 @@ final class TakeQueue {
   }
 
   /**
-   * Ends the takes whose demand the shard had when it expected request {@code nextSequence}. The
-   * channel may have been created again before the others started, so they are asked for again.
+   * Ends the takes that started before the shard got to request {@code nextSequence}. The channel
+   * may have been created again before the others started, so they are asked for again.
    */
   void handleDrained(long nextSequence) {
     // During a reset the notice is for earlier takes; new demand gets its own.
     if (state == State.ACTIVE) {
-      endRequestedTakes(
-          take -> {
-            long sequence = Objects.requireNonNull(take.demandRequest).sequence;
-            return sequence != 0 && sequence < nextSequence;
-          },
-          TakeHandler::handleDrained);
+      endRequestedTakes(take -> take.firstSequence < nextSequence, TakeHandler::handleDrained);
       startReset();
     }
   }
@@ -300,6 +296,12 @@ final class TakeQueue {
                 resetDemand();
               }));
     }
+  }
+
+  /** All takes precede the requests of the next session. */
+  void handleSessionEnded() {
+    requestedTakes.forEach(take -> take.firstSequence = 0);
+    unrequestedTakes.forEach(take -> take.firstSequence = 0);
   }
 
   /** Follows the removal of all demand, once no value is under way. */

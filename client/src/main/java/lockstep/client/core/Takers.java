@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The takes of one session: its taker epoch, and the {@link TakeQueue} and the {@link ParkedTakes}
- * of each channel. Changes of demand are sent once per cycle of the loop, or before a later request that could observe them.
+ * of each channel. Changes of demand are sent once per cycle of the loop, or before a later request
+ * that could observe them.
  */
 final class Takers {
   /** Stands for the first epoch in demand that is submitted before the session is open. */
@@ -197,6 +198,7 @@ final class Takers {
 
   void handleSessionEnded() {
     lastDeliveryNumber = 0;
+    queues.values().forEach(TakeQueue::handleSessionEnded);
     replaceEpoch(UNKNOWN_EPOCH);
   }
 

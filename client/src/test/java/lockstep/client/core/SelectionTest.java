@@ -67,7 +67,11 @@ class SelectionTest {
   private Selection startCall(Mode mode, Clause... clauses) {
     Selection call =
         new Selection(
-            List.of(clauses), mode, cluster, () -> handler.events.add("default"), handler.events::add);
+            List.of(clauses),
+            mode,
+            cluster,
+            () -> handler.events.add("default"),
+            handler.events::add);
     call.startClauses();
     return call;
   }

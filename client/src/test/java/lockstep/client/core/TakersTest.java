@@ -473,6 +473,17 @@ class TakersTest {
   }
 
   @Test
+  void takeEndsIfTheShardReportsTheEndWhileItAppliesEachDemand() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.send(new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 1));
+    leader.reply(1, DONE);
+    leader.reply(2, DONE);
+    leader.send(new ServerMessage.ChannelDrained(0, SESSION_ID, CHANNEL, 3));
+    assertThat(handler.events).containsExactly("drained");
+  }
+
+  @Test
   void confirmsADeletionThatFindsNoTake() {
     client.take(CHANNEL, handler);
     leader.acceptAttach();
