@@ -27,7 +27,12 @@ class ExchangeRaceTest {
 
   @Test
   void replyOfALoopThatNoCycleAwaitsIsSentAndSynced() {
-    checkInterleavings(/* isPaced= */ true, node -> node.networkLoop.runTask());
+    checkInterleavings(
+        /* isPaced= */ true,
+        node -> {
+          node.networkLoop.runTask();
+          node.shardLoop.runTask();
+        });
   }
 
   @Test
@@ -63,13 +68,14 @@ class ExchangeRaceTest {
     }
   }
 
-  /** A task queue whose timers are always due. */
+  /** A task queue whose timers are due when it has no other task. */
   private static final class QueueLoop implements EventLoop {
     final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
     long nowNanos;
 
     boolean runTask() {
-      Runnable task = tasks.poll();
+      Runnable task = (tasks.isEmpty() ? timers : tasks).poll();
       if (task != null) {
         task.run();
       }
@@ -95,7 +101,7 @@ class ExchangeRaceTest {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-      tasks.add(task);
+      timers.add(task);
     }
   }
 
