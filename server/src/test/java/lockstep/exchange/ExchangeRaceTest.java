@@ -32,6 +32,8 @@ class ExchangeRaceTest {
         node -> {
           node.networkLoop.runTask();
           node.shardLoop.runTask();
+          // The cycle has flushed. Its end now races with the output of the shard loop.
+          node.networkLoop.runTask();
         });
   }
 
