@@ -14,7 +14,6 @@ import lockstep.checker.HistoryEvent.ClockFault;
 import lockstep.checker.HistoryEvent.Delivered;
 import lockstep.checker.HistoryEvent.EndOfChannel;
 import lockstep.checker.HistoryEvent.Revoked;
-import lockstep.checker.HistoryEvent.TakeCancelled;
 import lockstep.checker.RecordedOperation.Outcome;
 import lockstep.checker.ValueHistory.Settlement;
 
@@ -35,9 +34,6 @@ final class ChannelChecker {
   /** Per channel, when the first close completed. */
   private final Map<Integer, Long> closeEndTimes = new HashMap<>();
 
-  /** Per channel, when a take was first cancelled. */
-  private final Map<Integer, Long> cancellationTimes = new HashMap<>();
-
   /** Per channel, when a take first found it closed and empty. */
   private final Map<Integer, Long> endOfChannelTimes = new HashMap<>();
 
@@ -53,9 +49,6 @@ final class ChannelChecker {
             .collect(Collectors.toSet());
     for (EndOfChannel end : history.getEvents(EndOfChannel.class)) {
       endOfChannelTimes.merge(end.channel(), end.time(), Math::min);
-    }
-    for (TakeCancelled cancelled : history.getEvents(TakeCancelled.class)) {
-      cancellationTimes.merge(cancelled.channel(), cancelled.time(), Math::min);
     }
     for (RecordedOperation operation : history.operations) {
       for (Effect effect : operation.invocation.effects()) {
@@ -85,6 +78,8 @@ final class ChannelChecker {
       valuesByChannel.computeIfAbsent(value.put.channel(), channel -> new ArrayList<>()).add(value);
     }
     valuesByChannel.values().forEach(ChannelOrderChecker::checkChannel);
+    TakeChecker takeChecker = new TakeChecker(history, faults, endOfChannelTimes);
+    valuesByChannel.forEach(takeChecker::checkChannel);
     endOfChannelTimes.forEach(
         (channel, time) -> {
           if (time < closeStartTimes.getOrDefault(channel, RecordedOperation.NEVER)) {
@@ -114,13 +109,6 @@ final class ChannelChecker {
       checkDelay(value.putter, value.put.delayNanos(), delivery);
       if (previous != null) {
         checkRedelivery(value, previous, delivery);
-      }
-      int unobservedCount = delivery.attempt() - 1 - (previous == null ? 0 : previous.attempt());
-      if (unobservedCount > 0
-          && cancellationTimes.getOrDefault(delivery.channel(), Long.MAX_VALUE) > delivery.time()
-          && !faults.hasAnyFaultBefore(delivery.time())) {
-        throw new ViolationException(
-            "redelivery", "no client had a fault or received the attempt before " + delivery);
       }
       previous = delivery;
     }

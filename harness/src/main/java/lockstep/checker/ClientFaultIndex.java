@@ -13,12 +13,9 @@ final class ClientFaultIndex {
   /** Per client and start time, the latest end of the faults that have started by then. */
   private final Map<Integer, NavigableMap<Long, Long>> latestEndTimes = new HashMap<>();
 
-  private final long firstStartTime;
-
   ClientFaultIndex(History history) {
     List<ClientFault> faults = history.getEvents(ClientFault.class);
     faults.sort(Comparator.comparingLong(ClientFault::startTime));
-    firstStartTime = faults.isEmpty() ? Long.MAX_VALUE : faults.get(0).startTime();
     for (ClientFault fault : faults) {
       NavigableMap<Long, Long> endTimes =
           latestEndTimes.computeIfAbsent(fault.clientId(), clientId -> new TreeMap<>());
@@ -33,7 +30,8 @@ final class ClientFaultIndex {
     return entry != null && entry.getValue() >= startTime;
   }
 
-  boolean hasAnyFaultBefore(long time) {
-    return firstStartTime <= time;
+  boolean hasAnyFault(long startTime, long endTime) {
+    return latestEndTimes.keySet().stream()
+        .anyMatch(clientId -> hasFault(clientId, startTime, endTime));
   }
 }

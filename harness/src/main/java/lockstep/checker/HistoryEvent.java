@@ -82,12 +82,13 @@ public sealed interface HistoryEvent {
   @Tag(9)
   record Quiesced(long time) implements HistoryEvent {}
 
-  /**
-   * A take or a poll ended with no value while its demand remained, so its library may return a
-   * delivery unseen.
-   */
+  /** A take or a poll threw, and may have got one value, which is redelivered. */
   @Tag(10)
-  record TakeCancelled(int channel, long time) implements HistoryEvent {}
+  record TakeFailed(int channel, long requestTime) implements HistoryEvent {}
+
+  /** A poll found no value, or the default of an {@code alts!} won over a take. */
+  @Tag(12)
+  record FoundEmpty(int channel, long requestTime, long time) implements HistoryEvent {}
 
   /** A take found the channel closed and empty. */
   @Tag(11)

@@ -19,10 +19,10 @@
   (nth elements (.nextInt random (count elements))))
 
 (defn- generate-step
-  "Each step uses index as its value, so that every value is distinct."
-  [^Random random index]
+  "Each step uses index as its value, so that every value is distinct. A put clause needs a buffer."
+  [^Random random buffers index]
   (let [select-channel #(.nextInt random (int channel-count))
-        clauses (mapv #(if (.nextBoolean random) % [% index])
+        clauses (mapv #(if (or (.nextBoolean random) (= :none (first (buffers %)))) % [% index])
                       (distinct (repeatedly 3 select-channel)))]
     (if (zero? (.nextInt random 30))
       [:close (select-channel)]
@@ -33,11 +33,12 @@
                               [:alts clauses]]))))
 
 (defn- generate-program [seed]
-  (let [random (Random. (hash seed))]
-    {:buffers (vec (repeatedly channel-count
-                               #(vector (select-element random [:none :fixed :fixed :dropping :sliding :promise])
-                                        (inc (.nextInt random 3)))))
-     :steps (mapv #(generate-step random %) (range step-count))}))
+  (let [random (Random. (hash seed))
+        buffers (vec (repeatedly channel-count
+                                 #(vector (select-element random [:none :fixed :fixed :dropping :sliding :promise])
+                                          (inc (.nextInt random 3)))))]
+    {:buffers buffers
+     :steps (mapv #(generate-step random buffers %) (range step-count))}))
 
 (defn- create-buffer [kind size]
   (case kind

@@ -256,6 +256,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAValueThatReturnedUnseenWithoutAFailedTake() {
+    addCommitted(1, 0, 10, put(1), put(2));
+    events.add(new HistoryEvent.TakeFailed(CHANNEL, 15));
+    addDelivery(1, 20, 1, 1, 2);
+    assertValid();
+    addDelivery(1, 30, 2, 2, 2);
+    assertViolates("redelivery");
+  }
+
+  @Test
+  void detectsAnEmptyResultWhileAValueIsBuffered() {
+    addCommitted(1, 0, 10, put(1));
+    events.add(new Delivered(1, 40, 50, CHANNEL, 1, 1, 1, true));
+    events.add(new HistoryEvent.FoundEmpty(CHANNEL, 5, 30));
+    events.add(new HistoryEvent.FoundEmpty(CHANNEL, 20, 45));
+    assertValid();
+    events.add(new HistoryEvent.FoundEmpty(CHANNEL, 20, 30));
+    assertViolates("empty result");
+  }
+
+  @Test
   void detectsPutAppliedTwice() {
     addCommitted(1, 0, 10, put(1));
     addDelivery(1, 20, 1, 1, 1);

@@ -4,8 +4,10 @@ import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
@@ -24,7 +26,6 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.workload.WorkloadProfile.Channel;
-import org.jspecify.annotations.Nullable;
 
 /** One client's puts and takes. It acknowledges or gives back every value that it takes. */
 final class ChannelActions {
@@ -33,8 +34,9 @@ final class ChannelActions {
   private final ClientContext context;
   private final TakerExpiryCounter expiries;
   private final Scheduler scheduler;
-  private final List<Take> waitingTakes = new ArrayList<>();
+  private final Map<Long, Cancellable> waitingTakes = new TreeMap<>();
 
+  private final AltsActions alts;
   private long holdEndTime;
   private boolean isDraining = true;
 
@@ -42,6 +44,7 @@ final class ChannelActions {
     this.expiries = expiries;
     this.context = context;
     this.scheduler = context.scheduler;
+    this.alts = new AltsActions(context, this);
   }
 
   void createChannel(Channel channel) {
@@ -52,7 +55,7 @@ final class ChannelActions {
         ClientCore.NO_TIMEOUT);
   }
 
-  /** Waits as {@code alts!} does, and then uses the notices or passes them on. */
+  /** Asks for several notices at once, and then uses them or passes them on. */
   void awaitValue(Channel channel) {
     long id = context.history.takeId();
     int takeCount = 1 + scheduler.getRandom().nextInt(3);
@@ -91,7 +94,7 @@ final class ChannelActions {
     if (pollCount < noticeCount) {
       submitWithoutEffects(
           channel,
-          new Operation.ReleaseNotices(channel.name()),
+          new Operation.ReduceNotices(channel.name(), noticeCount - pollCount),
           List.of(new Result.Done()),
           ClientCore.NO_TIMEOUT);
     }
@@ -129,7 +132,7 @@ final class ChannelActions {
         result -> recordPutResult(id, channel, !isOffer, result));
   }
 
-  private void recordPutResult(long id, Channel channel, boolean canPark, Result result) {
+  void recordPutResult(long id, Channel channel, boolean canPark, Result result) {
     if (result instanceof Result.Closed) {
       context.recordCommit(id, List.of(), List.of(id));
     } else if ((!canPark && result instanceof Result.WouldBlock) || isAbsent(channel, result)) {
@@ -240,7 +243,7 @@ final class ChannelActions {
 
   void takeValue(Channel channel) {
     if (waitingTakes.size() < MAX_WAITING_TAKES) {
-      startTake(channel, false);
+      startTake(channel, delay -> {});
     }
   }
 
@@ -249,11 +252,18 @@ final class ChannelActions {
    * #stopDraining}.
    */
   void drainChannel(Channel channel) {
-    if (!channel.isTemporary()) {
-      startTake(channel, true);
-    } else if (isDraining) {
+    if (!isDraining) {
+      return;
+    }
+    LongConsumer repeat = delay -> context.loop.schedule(delay, () -> drainChannel(channel));
+    if (channel.isTemporary()) {
       submitUnchecked(new Operation.DeleteChannel(channel.name()), ClientCore.NO_TIMEOUT);
-      context.loop.schedule(SECOND, () -> drainChannel(channel));
+      repeat.accept(SECOND);
+    } else if (channel.name().getShard(2) == 0) {
+      // All clients choose alike, so that a lost notice leaves the channel undrained.
+      alts.awaitTake(channel, repeat);
+    } else {
+      startTake(channel, repeat);
     }
   }
 
@@ -263,33 +273,54 @@ final class ChannelActions {
 
   void stopDraining() {
     isDraining = false;
+    alts.endWaitingCalls();
   }
 
-  private void startTake(Channel channel, boolean isRepeated) {
-    Take take = new Take(channel, false, isRepeated, ClientCore.NO_TIMEOUT);
-    waitingTakes.add(take);
-    take.request = context.core.take(channel.name(), take);
+  private void startTake(Channel channel, LongConsumer onEnd) {
+    long id = context.history.takeId();
+    Take take =
+        new Take(
+            channel,
+            /* isPoll= */ false,
+            ClientCore.NO_TIMEOUT,
+            delay -> {
+              if (waitingTakes.remove(id) == null) {
+                throw new ViolationException("client", "take " + id + " completed twice");
+              }
+              onEnd.accept(delay);
+            });
+    Cancellable request = context.core.take(channel.name(), take);
+    waitingTakes.put(
+        id,
+        () -> {
+          take.isCancelled = true;
+          request.cancel();
+        });
   }
 
   void pollValue(Channel channel) {
-    Take take = new Take(channel, true, false, context.drawTimeout());
-    context.pendingOperations.put(take.id, "a poll of " + channel.name());
-    context.core.poll(channel.name(), take.timeout, take);
+    long id = context.history.takeId();
+    long timeout = context.drawTimeout();
+    context.pendingOperations.put(id, "a poll of " + channel.name());
+    context.core.poll(
+        channel.name(),
+        timeout,
+        createPollHandler(channel, timeout, delay -> context.finishOperation(id)));
+  }
+
+  /** {@code onEnd} gets the delay after which it is worth taking again. */
+  TakeHandler createPollHandler(Channel channel, long timeout, LongConsumer onEnd) {
+    return new Take(channel, /* isPoll= */ true, timeout, onEnd);
+  }
+
+  void startAlts() {
+    alts.startCall();
   }
 
   void cancelRandomTake() {
     if (!waitingTakes.isEmpty()) {
-      Take take = scheduler.drawElement(waitingTakes);
-      take.isCancelled = true;
-      if (take.request != null) {
-        take.request.cancel();
-      }
+      scheduler.drawElement(List.copyOf(waitingTakes.values())).cancel();
     }
-  }
-
-  private void recordCancellation(Channel channel) {
-    context.history.addEvent(
-        new HistoryEvent.TakeCancelled(channel.id(), scheduler.takeTimestamp()));
   }
 
   private void settleDelivery(DeliveryId delivery, long value) {
@@ -380,36 +411,23 @@ final class ChannelActions {
   }
 
   private final class Take implements TakeHandler {
-    private final long id = context.history.takeId();
     private final long requestTime = scheduler.takeTimestamp();
     private final Channel channel;
     private final boolean isPoll;
-    private final boolean isRepeated;
     private final long timeout;
-    private @Nullable Cancellable request;
+    private final LongConsumer onEnd;
     private boolean isCancelled;
 
-    Take(Channel channel, boolean isPoll, boolean isRepeated, long timeout) {
+    Take(Channel channel, boolean isPoll, long timeout, LongConsumer onEnd) {
       this.channel = channel;
       this.isPoll = isPoll;
-      this.isRepeated = isRepeated;
       this.timeout = timeout;
-    }
-
-    private void finishTake(long repeatDelay) {
-      if (isPoll) {
-        context.finishOperation(id);
-      } else if (!waitingTakes.remove(this)) {
-        throw new ViolationException("client", "take " + id + " completed twice");
-      }
-      if (isRepeated && isDraining) {
-        context.loop.schedule(repeatDelay, () -> drainChannel(channel));
-      }
+      this.onEnd = onEnd;
     }
 
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
-      finishTake(0);
+      onEnd.accept(0);
       long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(delivery.value()));
       context.history.addEvent(
           new HistoryEvent.Delivered(
@@ -431,9 +449,10 @@ final class ChannelActions {
 
     @Override
     public void handleDrained() {
-      finishTake(200 * MILLISECOND);
-      recordCancellation(channel);
-      if (!context.isClosing) {
+      onEnd.accept(200 * MILLISECOND);
+      if (context.isClosing) {
+        recordFailure();
+      } else {
         context.history.addEvent(
             new HistoryEvent.EndOfChannel(channel.id(), scheduler.takeTimestamp()));
       }
@@ -441,17 +460,26 @@ final class ChannelActions {
 
     @Override
     public void handleEmpty() {
-      finishTake(0);
-      if (!isPoll && !isCancelled && !context.isClosing) {
-        throw ClientContext.createUnexpectedResult(id, "a cancellation");
+      onEnd.accept(0);
+      if (isPoll) {
+        context.history.addEvent(
+            new HistoryEvent.FoundEmpty(channel.id(), requestTime, scheduler.takeTimestamp()));
+      } else if (!isCancelled) {
+        throw new ViolationException("client", "a take ended as if it had been cancelled");
       }
     }
 
     @Override
     public void handleFailure(RequestFailure failure) {
-      finishTake(0);
+      onEnd.accept(0);
       context.checkFailure(failure, timeout);
-      recordCancellation(channel);
+      if (context.isClosing || failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN) {
+        recordFailure();
+      }
+    }
+
+    private void recordFailure() {
+      context.history.addEvent(new HistoryEvent.TakeFailed(channel.id(), requestTime));
     }
   }
 }

@@ -151,6 +151,7 @@ public final class SimulatedClient {
       case TAKE -> channels.takeValue(profile.selectChannel());
       case POLL -> channels.pollValue(profile.selectChannel());
       case AWAIT_VALUE -> channels.awaitValue(profile.selectChannel());
+      case ALTS -> channels.startAlts();
       case RECREATE_CHANNEL -> channels.recreateChannel(profile.selectChannel());
       case CANCEL_TAKE -> channels.cancelRandomTake();
       case CLOSE_CHANNEL -> {

@@ -31,7 +31,8 @@ final class WorkloadProfile {
     TAKE(12),
     POLL(3),
     AWAIT_VALUE(1),
-    CANCEL_TAKE(1),
+    ALTS(4),
+    CANCEL_TAKE(2),
     CLOSE_CHANNEL(1),
     RECREATE_CHANNEL(2);
 

@@ -127,13 +127,13 @@
     (a/<!! worker)))
 
 (defprogram generator-with-cancellation
-  (let [output (make-chan) cancel (a/chan)
+  (let [output (make-chan 1) cancel (a/chan)
         generator (a/go-loop [value 0]
                     (a/alt! [[output value]] (recur (inc value))
                             cancel value))
         values (vec (repeatedly 3 #(a/<!! output)))]
     (a/close! cancel)
-    [values (a/<!! generator)]))
+    [values (- (a/<!! generator) (if (a/poll! output) 1 0))]))
 
 (defprogram fan-in-until-all-close
   (a/<!! (a/go-loop [open (set (map make-source [[1 2] [10 20] [100]])) total 0]
