@@ -89,13 +89,13 @@ final class ConnectAttempt {
     pendingChannels.remove(channel);
     if (failure instanceof ConnectException) {
       // The exception's own message depends on the locale.
-      handleFailure(channel, ConnectionHandler.REFUSED + ": " + target);
+      handleFailure(channel, "Connection refused: " + target);
     } else if (failure != null) {
       handleFailure(channel, NettyConnection.describeFailure(failure));
     } else if (channel.localAddress().equals(channel.remoteAddress())) {
       // TCP connects a socket to itself if its ephemeral port equals an unused target.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      handleFailure(channel, ConnectionHandler.REFUSED + ": " + target);
+      handleFailure(channel, "Connection refused: " + target);
     } else {
       finish();
       connection = connectionFactory.apply(channel);

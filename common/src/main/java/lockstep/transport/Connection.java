@@ -13,9 +13,6 @@ public interface Connection {
   /** Sends a copy of the first {@code length} bytes of {@code frame}; does nothing once closed. */
   void send(byte[] frame, int length);
 
-  /** Hands the sent frames to the socket now, not at the end of the cycle. Called on the loop. */
-  default void flush() {}
-
   /** Returns the size of the frames that were sent and that the socket has not yet accepted. */
   long getQueuedBytes();
 
@@ -30,27 +27,8 @@ public interface Connection {
     return "";
   }
 
-  /**
-   * Returns the port of this end. Through a proxy it differs from the peer's {@link #getPeerPort}.
-   */
-  default int getLocalPort() {
-    return 0;
-  }
-
-  default int getPeerPort() {
-    return 0;
-  }
-
   /** Closes the connection, after handing the socket whatever queued frames it accepts at once. */
   void close();
-
-  /**
-   * Closes with a reset, so that the peer does not take the stream for complete. Called on the
-   * loop.
-   */
-  default void abort() {
-    close();
-  }
 
   /** Stops counting an accepted connection against its listener's limit of pending handshakes. */
   default void finishHandshake() {}

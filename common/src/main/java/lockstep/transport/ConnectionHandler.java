@@ -2,14 +2,6 @@ package lockstep.transport;
 
 /** Receives the events of one connection, on that connection's event loop. */
 public interface ConnectionHandler {
-  /** The reason for a close if the stream has ended without a reset, after all that was sent. */
-  String CLOSED_IN_ORDER = "closed by the peer";
-
-  /** The start of the reason if the host answers that no process listens on the port. */
-  String REFUSED = "Connection refused";
-
-  /** Called when the target's host has accepted an outbound connection, before any handshake. */
-  default void handleEstablished() {}
 
   /** Called once, before any frame, unless the connection attempt fails. */
   void handleOpen(Connection connection);

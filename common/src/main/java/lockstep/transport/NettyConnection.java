@@ -138,8 +138,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             });
   }
 
-  @Override
-  public void flush() {
+  private void flush() {
     isFlushQueued = false;
     channel.flush();
   }
@@ -176,16 +175,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public int getLocalPort() {
-    return channel.localAddress() instanceof InetSocketAddress address ? address.getPort() : 0;
-  }
-
-  @Override
-  public int getPeerPort() {
-    return channel.remoteAddress() instanceof InetSocketAddress address ? address.getPort() : 0;
-  }
-
-  @Override
   public void finishHandshake() {
     channel.attr(PENDING_HANDSHAKE).get().finish();
   }
@@ -193,14 +182,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void close() {
     close("closed locally");
-  }
-
-  @Override
-  public void abort() {
-    if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    }
-    close();
   }
 
   /** Closes the channel and reports {@code reason}, unless it is already closed. */
@@ -248,8 +229,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closeReason.compareAndSet(
-        null, Objects.requireNonNullElse(writeFailure, ConnectionHandler.CLOSED_IN_ORDER));
+    closeReason.compareAndSet(null, Objects.requireNonNullElse(writeFailure, "closed by the peer"));
     reportClose();
   }
 

@@ -122,7 +122,7 @@ public final class NettyNetwork implements Network {
       Channel channel, Preamble preamble, NettyEventLoop loop, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(channel, loop, handler);
     channel.pipeline().addLast(connection);
-    loop.runTask(handler::handleEstablished);
+
     channel.writeAndFlush(preamble.encode());
     connection.start(credentials, /* isAccepted= */ false);
     return connection;

@@ -279,6 +279,6 @@ class NettyNetworkTest {
     }
     connection.setReadingPaused(false);
 
-    assertThat(server.awaitClose()).isNotEqualTo(ConnectionHandler.CLOSED_IN_ORDER);
+    assertThat(server.awaitClose()).isNotEqualTo("closed by the peer");
   }
 }

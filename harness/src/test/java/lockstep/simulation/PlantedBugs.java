@@ -58,14 +58,14 @@ final class PlantedBugs {
             "|| committed.prefix().index() > raft.getCommitIndex()",
             ""),
         new PlantedBug(
-            "a rolled-back disk ignores its witnesses",
+            "a rolled-back disk ignores the positions that it is known to have reached",
             "storage.NodeStorage",
             "return metadata.isBehind(",
             "return false && metadata.isBehind("),
         new PlantedBug(
-            "a restarted replica trusts a majority that has no witness",
+            "a restarted replica trusts a majority without a proof",
             "replica.RecoveryGate",
-            "hasMajority && hasWitness(absentNodeIds);",
+            "hasMajority && isProven(membership);",
             "hasMajority;"),
         new PlantedBug(
             "a restarted replica ignores the logs that its peers report",
@@ -73,15 +73,35 @@ final class PlantedBugs {
             "requiredLog = latestLog;",
             "requiredLog = createSummary().log();"),
         new PlantedBug(
-            "a witness that lost contact vouches for a disk",
-            "peer.Witness",
-            "if (silenceNanos >= 0 && silenceNanos < maxSilenceNanos) {",
-            "if (true) {"),
-        new PlantedBug(
-            "a witness takes a reset connection for the exit of its peer",
-            "peer.ControlSession",
-            "&& reason.equals(ConnectionHandler.CLOSED_IN_ORDER)",
+            "the host marker keeps the position of its start",
+            "node.Node",
+            "environment.markers().setPosition(position);",
             ""),
+        new PlantedBug(
+            "a restart proof lists a replica that is still waiting",
+            "node.VerificationRecorder",
+            "isFirstBoot || host.hasVerifiedReplica()",
+            "true"),
+        new PlantedBug(
+            "another host id does not void a restart proof",
+            "peer.RestartProver",
+            "voidProof(peerId);",
+            ""),
+        new PlantedBug(
+            "a stop token needs no holder",
+            "storage.ProofStore",
+            "token.holderIds().size());",
+            "0);"),
+        new PlantedBug(
+            "a host marker needs no holder of the stop token",
+            "peer.RestartProver",
+            "store.saveStopToken(holderIds, minHolderCount);",
+            "store.saveStopToken(holderIds, 0);"),
+        new PlantedBug(
+            "two copies of a stop token propose the same host id",
+            "storage.ProofStore",
+            "initialHostId, token.hostId(),",
+            "token.hostId() ^ 1, token.hostId(),"),
         new PlantedBug(
             "a gateway's failure counts as its clients' disconnection",
             "gateway.ForwardedClients",

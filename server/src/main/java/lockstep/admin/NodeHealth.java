@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDegraded whether it hands its shards over, because its disk has stalled or it is
  *     stopping
- * @param isWitnessed whether its peers know that its disk is current, and so can vouch for it
+ * @param isVerified whether its disk is known to be current, and its restart proof says so
+ * @param missingProofReason why its replicas wait for absent members, if any do
  * @param liveNodeIds this node and the peers that answer it
  * @param degradedNodeIds those of {@code liveNodeIds} that are degraded
  * @param stalledNodeIds those that have been degraded for seconds without a break, unlike a node
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeHealth(
     boolean isDegraded,
-    boolean isWitnessed,
+    boolean isVerified,
+    String missingProofReason,
     List<Integer> liveNodeIds,
     List<Integer> degradedNodeIds,
     List<Integer> stalledNodeIds,

@@ -56,7 +56,7 @@ public final class Exchange {
 
   private final EventLoop loop;
   private final WriteAheadLog wal;
-  private final Runnable reportPosition;
+
   private final InputSplitter splitter;
   private final CyclePacer pacer;
   private final Outlet ownOutlet;
@@ -79,19 +79,12 @@ public final class Exchange {
   private boolean isFlushDue;
   private long lastOutletId;
 
-  /**
-   * {@code getLoopIndex} maps a shard to its loop, or throws {@link MalformedDataException}. {@code
-   * reportPosition} runs before any output of a shard loop leaves.
-   */
-  public Exchange(
-      int ownNodeId,
-      EventLoop loop,
-      WriteAheadLog wal,
-      Runnable reportPosition,
-      IntUnaryOperator getLoopIndex) {
+  /** {@code getLoopIndex} maps a shard to its loop, or throws {@link MalformedDataException}. */
+  public Exchange(int ownNodeId, EventLoop loop, WriteAheadLog wal, IntUnaryOperator getLoopIndex) {
+
     this.loop = loop;
     this.wal = wal;
-    this.reportPosition = reportPosition;
+
     splitter = new InputSplitter(getLoopIndex);
     pacer = new CyclePacer(loop.nanoTime(), splitter::findMaxCommitLatencyNanos);
     ownOutlet = new Outlet(++lastOutletId, ownNodeId, null);
@@ -112,11 +105,6 @@ public final class Exchange {
   /** Returns the outbox of the network loop. */
   public Outbox getOutbox() {
     return outbox;
-  }
-
-  /** Returns a WAL position that covers every message so far. */
-  public long getEndPosition() {
-    return wal.getEndPosition();
   }
 
   public CyclePacer getPacer() {
@@ -147,13 +135,13 @@ public final class Exchange {
   }
 
   /**
-   * Handles a frame from the current connection to {@code nodeId}. {@code witness} gets the peer's
-   * synced position before any message that depends on it is handled.
+   * Handles a frame from the current connection to {@code nodeId}. {@code positionObserver} gets
+   * the peer's synced position before any message that depends on it is handled.
    */
-  public void handleFrame(int nodeId, WireReader frame, LongConsumer witness) {
+  public void handleFrame(int nodeId, WireReader frame, LongConsumer positionObserver) {
     int length = frame.getRemainingBytes() - Long.BYTES;
     WireReader envelopes = new WireReader(frame.getBuffer(), frame.skip(length), length);
-    witness.accept(frame.readFixedLong());
+    positionObserver.accept(frame.readFixedLong());
     Outlet outlet = outletsByNode.get(nodeId);
     if (length > 0 && outlet != null) {
       pacer.countPeer(outlet.mark);
@@ -281,7 +269,7 @@ public final class Exchange {
   }
 
   private void sendFrame(Connection connection, WireWriter envelopes) {
-    reportPosition.run();
+
     envelopes.writeFixedLong(wal.getSyncedPosition());
     connection.send(envelopes.getBuffer(), envelopes.size());
   }
@@ -292,7 +280,7 @@ public final class Exchange {
       return false;
     }
     for (WireWriter chunk; (chunk = ownOutlet.mailbox.poll()) != null; ) {
-      reportPosition.run();
+
       WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
       pacer.countMessages(splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener()));
     }

@@ -218,6 +218,13 @@ public class LocalCluster implements Closeable {
     getServer(nodeId).terminate();
   }
 
+  /** Deletes the host marker of a stopped server, as a reboot of its host does. */
+  public final void deleteMarker(int nodeId) throws IOException {
+    ServerConfiguration.parse(ConfigurationFile.read(getConfigurationFile(nodeId)))
+        .createMarkerStore()
+        .delete();
+  }
+
   /** Starts a further server, adds it to the cluster, and returns its node id. */
   public final int addServer() throws IOException {
     int nodeId;

@@ -13,7 +13,8 @@ import lockstep.peer.ControlSession;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
 import lockstep.peer.PeerHello.Boot;
-import lockstep.peer.Witness;
+import lockstep.peer.PeerPositions;
+import lockstep.peer.RestartProver;
 import lockstep.raft.EntryId;
 import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
@@ -25,7 +26,6 @@ import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
 import lockstep.wire.MalformedDataException;
-import lockstep.wire.WireReader;
 
 /** The parts of a node that exist once it belongs to a cluster. */
 final class ClusterNode implements ShardLoops {
@@ -34,7 +34,7 @@ final class ClusterNode implements ShardLoops {
   private final NodeServices services;
   private final NetworkLoop networkLoop;
   private final ControlPlane control;
-  private final Witness witness;
+  private final PeerPositions positions = new PeerPositions();
   private final List<ShardLoop> loops = new ArrayList<>();
   private final List<ShardHost> hosts = new ArrayList<>();
   private final ShardLoop[] owners;
@@ -43,6 +43,7 @@ final class ClusterNode implements ShardLoops {
       NodeOptions options,
       NodeEnvironment environment,
       NodeStorage storage,
+      RestartProver prover,
       NodeLifecycle lifecycle,
       ClusterDescriptor descriptor,
       Map<Integer, EntryId> quarantinedCommits) {
@@ -58,6 +59,7 @@ final class ClusterNode implements ShardLoops {
     services =
         new NodeServices(
             new PeerDirectory(options.clusterName(), boot, descriptor),
+            prover,
             new RoutingTable(descriptor),
             storage.getWal(),
             storage.getSnapshots(),
@@ -68,14 +70,14 @@ final class ClusterNode implements ShardLoops {
             environment.memory(),
             new SerialExecutor(environment.backgroundExecutor()),
             quarantinedCommits);
-    witness = new Witness(controlLoop::nanoTime, services.directory(), services.timeouts());
+
     networkLoop =
         new NetworkLoop(
             options,
             environment,
             services,
             lifecycle,
-            witness,
+            positions,
             shard -> getOwner(shard).getIndex(),
             shard -> getControl().isShardReachable(shard));
     owners = new ShardLoop[descriptor.shardCount()];
@@ -121,10 +123,6 @@ final class ClusterNode implements ShardLoops {
     return networkLoop;
   }
 
-  Witness getWitness() {
-    return witness;
-  }
-
   ControlPlane getControl() {
     return control;
   }
@@ -151,18 +149,7 @@ final class ClusterNode implements ShardLoops {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(controlLoop, connection, ControlMessage.CODEC);
     ControlSession session =
-        new ControlSession(
-            sender, connection.getPeerPort(), hello.boot(), witness, services.directory(), control);
-    return new InboundSession() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        session.handleFrame(frame);
-      }
-
-      @Override
-      public void handleClose(String reason) {
-        session.handleClose(reason);
-      }
-    };
+        new ControlSession(sender, hello.boot(), positions, services.directory(), control);
+    return session::handleFrame;
   }
 }

@@ -14,10 +14,10 @@ import lockstep.peer.FailureDetector;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerEvents;
+import lockstep.peer.RestartProver;
 import lockstep.raft.Member;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ReplicaContext;
-import lockstep.replica.ShardHost;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.EventLoop;
@@ -50,6 +50,7 @@ final class ControlPlane implements PeerEvents {
   private final StallGuard stallGuard;
   private final StalledNodes stalledNodes;
   private final WalCompactor compactor;
+  private final VerificationRecorder verificationRecorder;
   private final Balancer balancer;
   private final SyncDelayMeter syncDelay;
   private final TransferBudget transferBudget;
@@ -58,9 +59,6 @@ final class ControlPlane implements PeerEvents {
   private final AtomicLongArray lastReachableTicks;
 
   private volatile long tickCount;
-
-  /** The end of the WAL when all replicas were first found verified. */
-  private long verifiedPosition = Long.MAX_VALUE;
 
   private long lastSyncedPosition;
   private int stalledTickCount;
@@ -89,6 +87,7 @@ final class ControlPlane implements PeerEvents {
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);
     stalledNodes = new StalledNodes(directory);
     compactor = new WalCompactor(services.wal(), node, options);
+    verificationRecorder = new VerificationRecorder(node, services);
     transferBudget = new TransferBudget(loop.nanoTime());
     syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
     balancer = new Balancer(options, environment, node, services, resources, failureDetector);
@@ -105,7 +104,7 @@ final class ControlPlane implements PeerEvents {
     detectStalledDisk();
     stalledNodes.handleTick(loop.nanoTime());
     if (tick % TICKS_PER_MAINTENANCE == 0) {
-      node.getNetworkLoop().reportProgress(getProgress().isVerified());
+      verificationRecorder.handleTick();
       refreshReachability(tick);
       resources.handleTick();
       catchUpLimit.handleTick(resources.getDiskSpace().fileSystemFreeBytes());
@@ -166,16 +165,12 @@ final class ControlPlane implements PeerEvents {
   }
 
   @Override
-  public ControlMessage.Progress getProgress() {
-    if (verifiedPosition == Long.MAX_VALUE
-        && node.getHosts().stream().allMatch(ShardHost::isVerified)) {
-      verifiedPosition = services.wal().getEndPosition();
-    }
-    long syncedPosition = getSyncedPosition();
-    return new ControlMessage.Progress(syncedPosition, syncedPosition >= verifiedPosition);
+  public RestartProver getProver() {
+    return services.prover();
   }
 
-  private long getSyncedPosition() {
+  @Override
+  public long getSyncedPosition() {
     return services.wal().getSyncedPosition();
   }
 
@@ -185,7 +180,7 @@ final class ControlPlane implements PeerEvents {
   }
 
   @Override
-  public boolean checkObservation(int witnessNodeId, Observation observation) {
+  public boolean checkObservation(int observerNodeId, Observation observation) {
     if (storage.isBehind(
         observation.boot().bootCounter(),
         observation.boot().bootId(),
@@ -194,7 +189,7 @@ final class ControlPlane implements PeerEvents {
           .restartAsSuspect(
               "node %d saw it at boot %d and log position %d, which it no longer has"
                   .formatted(
-                      witnessNodeId,
+                      observerNodeId,
                       observation.boot().bootCounter(),
                       observation.syncedPosition()));
     }

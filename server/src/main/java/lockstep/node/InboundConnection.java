@@ -81,7 +81,7 @@ final class InboundConnection implements ConnectionHandler {
   public void handleClose(String reason) {
     isClosed = true;
 
-    session.handleClose(reason);
+    session.handleClose();
     session = frame -> {};
   }
 

@@ -12,11 +12,6 @@ interface InboundSession {
 
   default void handleClose() {}
 
-  /** The same, for a session that depends on how the connection ended. */
-  default void handleClose(String reason) {
-    handleClose();
-  }
-
   static InboundSession of(Consumer<WireReader> onFrame, Runnable onClose) {
     return new InboundSession() {
       @Override

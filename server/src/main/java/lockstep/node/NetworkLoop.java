@@ -9,8 +9,7 @@ import lockstep.gateway.Gateway;
 import lockstep.peer.DataConnections;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerHello.Boot;
-import lockstep.peer.ProgressReporter;
-import lockstep.peer.Witness;
+import lockstep.peer.PeerPositions;
 import lockstep.replica.NodeServices;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
@@ -25,7 +24,7 @@ final class NetworkLoop {
   private final Exchange exchange;
   private final Gateway gateway;
   private final DataConnections peers;
-  private final ProgressReporter progressReporter;
+
   private long tickCount;
 
   NetworkLoop(
@@ -33,22 +32,13 @@ final class NetworkLoop {
       NodeEnvironment environment,
       NodeServices services,
       NodeLifecycle lifecycle,
-      Witness witness,
+      PeerPositions positions,
       IntUnaryOperator getLoopIndex,
       IntPredicate isShardReachable) {
     loop = environment.networkLoop();
     this.lifecycle = lifecycle;
-    progressReporter =
-        new ProgressReporter(
-            loop,
-            environment.network(),
-            services.directory(),
-            witness,
-            services.timeouts(),
-            services.wal()::getSyncedPosition);
-    exchange =
-        new Exchange(
-            options.nodeId(), loop, services.wal(), progressReporter::reportPosition, getLoopIndex);
+
+    exchange = new Exchange(options.nodeId(), loop, services.wal(), getLoopIndex);
     ResourceLimits limits = options.limits();
     gateway =
         new Gateway(
@@ -66,7 +56,7 @@ final class NetworkLoop {
             loop,
             environment.network(),
             services.directory(),
-            witness,
+            positions,
             exchange,
             Math.max(
                     4 * TICKS_PER_PROBE,
@@ -85,14 +75,6 @@ final class NetworkLoop {
   /** Thread-safe, like the other methods that report a change. */
   void start() {
     execute(this::handleTick);
-  }
-
-  void reportProgress(boolean isVerified) {
-    execute(() -> progressReporter.handleTick(isVerified));
-  }
-
-  boolean hasReportedVerification() {
-    return progressReporter.hasReportedVerification();
   }
 
   void handleRoute(int shard) {

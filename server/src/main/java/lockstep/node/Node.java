@@ -8,12 +8,16 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.peer.Peer;
+import lockstep.peer.RestartProver;
 import lockstep.raft.EntryId;
+import lockstep.replica.NodeServices;
 import lockstep.replica.QuarantinedReplica;
 import lockstep.replica.RecoveredShard;
 import lockstep.replica.WalReplay;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.NodeStorage;
+import lockstep.storage.ProofStore;
 import lockstep.storage.WriteAheadLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +38,9 @@ public final class Node {
   private Map<Integer, EntryId> quarantinedCommits = Map.of();
   private final AtomicReference<@Nullable ClusterNode> cluster = new AtomicReference<>();
   private @Nullable Closeable listener;
+
+  /** The peers that were alive when a clean stop began to end the threads. */
+  private List<Integer> tokenHolderIds = List.of();
 
   private Node(NodeOptions options, NodeEnvironment environment, WalReplay replay)
       throws IOException {
@@ -99,12 +106,34 @@ public final class Node {
                         && current.getServices().directory().isAlive(voter.nodeId()));
   }
 
-  /** Stops listening and closes the files. Call it after the environment's threads have stopped. */
+  /** Call it before the environment's threads stop, while the node still knows its live peers. */
+  public void prepareClose() {
+    ClusterNode current = getCluster();
+    if (current != null && !isStopped() && current.getServices().directory().isStopping()) {
+      tokenHolderIds =
+          current.getServices().directory().getPeers().stream()
+              .filter(peer -> peer.isAlive() && !peer.isDegraded())
+              .map(Peer::getNodeId)
+              .toList();
+    }
+  }
+
+  /**
+   * Stops listening and closes the files, with a stop token after {@link #startShutdown}. Call it
+   * after the environment's threads have stopped.
+   */
   public void close() throws IOException {
     lifecycle.markStopped();
     try (storage) {
       if (listener != null) {
         listener.close();
+      }
+      ClusterNode current = getCluster();
+      if (current != null) {
+        NodeServices services = current.getServices();
+        services
+            .prover()
+            .saveStopToken(tokenHolderIds, services.directory().getDescriptor().replicaCount());
       }
     }
   }
@@ -196,8 +225,13 @@ public final class Node {
 
   private void startCluster(ClusterDescriptor descriptor, WalReplay replay) throws IOException {
     List<RecoveredShard> recovered = replay.finish(descriptor, storage.getSnapshots());
+    RestartProver prover =
+        new RestartProver(
+            ProofStore.open(
+                storage, environment.disk(), environment.markers(), environment.random()));
     ClusterNode started =
-        new ClusterNode(options, environment, storage, lifecycle, descriptor, quarantinedCommits);
+        new ClusterNode(
+            options, environment, storage, prover, lifecycle, descriptor, quarantinedCommits);
     cluster.set(started);
     started.start(recovered);
     LOGGER.info(
@@ -208,6 +242,11 @@ public final class Node {
   }
 
   private final class WalListener implements WriteAheadLog.Listener {
+    @Override
+    public void handleDurable(long position) throws IOException {
+      environment.markers().setPosition(position);
+    }
+
     @Override
     public void handleSynced(long syncedPosition) {
       ClusterNode current = getCluster();

@@ -8,6 +8,7 @@ import lockstep.evaluation.StalledCalls;
 import lockstep.memory.MemoryBudget;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
+import lockstep.storage.MarkerStore;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
 
@@ -33,6 +34,7 @@ public record NodeEnvironment(
     Executor backgroundExecutor,
     Network network,
     Disk disk,
+    MarkerStore markers,
     LongSupplier freeDiskBytes,
     LongSupplier fileSystemFreeBytes,
     MemoryBudget memory,

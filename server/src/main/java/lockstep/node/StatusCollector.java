@@ -96,7 +96,8 @@ final class StatusCollector {
             .toList();
     return new NodeHealth(
         directory.isDegraded(),
-        cluster.getNetworkLoop().hasReportedVerification(),
+        cluster.getServices().prover().isVerified(),
+        cluster.getServices().prover().describeMissingProof(),
         liveNodeIds,
         liveNodeIds.stream().filter(directory::isDegraded).toList(),
         cluster.getControl().getStalledNodes().getNodeIds(),

@@ -34,7 +34,7 @@ final class ControlLink implements PeerConnection.Listener {
   private final Listener listener;
   private final PeerConnection connection;
   private @Nullable MessageSender<ControlMessage> sender;
-  private int localPort;
+
   private int silentTickCount;
   private boolean isAnswering;
 
@@ -86,6 +86,14 @@ final class ControlLink implements PeerConnection.Listener {
     }
   }
 
+  void sendPing() {
+    send(
+        new ControlMessage.Ping(
+            events.getSyncedPosition(),
+            events.getProver().createClaim(peer.getNodeId()),
+            directory.listLivePeerIds()));
+  }
+
   /** Closes the link without reporting it. */
   void close() {
     connection.close();
@@ -97,10 +105,10 @@ final class ControlLink implements PeerConnection.Listener {
   public void handleReady(Connection ready) {
     sender = new MessageSender<>(loop, ready, ControlMessage.CODEC);
     if (relay == null) {
-      localPort = ready.getLocalPort();
+
       peer.setIpAddress(ready.getPeerIpAddress());
     }
-    send(directory.createPing(peer, events.getProgress(), loop.nanoTime()));
+    sendPing();
     send(new ControlMessage.DescriptorChanged(directory.getDescriptor()));
     send(new ControlMessage.Routes(events.getRoutes()));
   }
@@ -123,10 +131,12 @@ final class ControlLink implements PeerConnection.Listener {
         return;
       }
     }
-    if (relay == null) {
-      peer.setBehindProxy(pong.callerPort() != localPort);
-    }
     silentTickCount = 0;
+    if (!events.getProver().handleStoredId(peer.getNodeId(), pong.callerHostId())) {
+      // The peer is not alive for this node until it has replaced that id.
+      sendPing();
+      return;
+    }
     isAnswering = true;
     listener.handlePong(this, pong);
   }

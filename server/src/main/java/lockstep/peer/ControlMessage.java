@@ -22,58 +22,29 @@ public sealed interface ControlMessage {
   /**
    * The heartbeat of a pair of nodes; answered with a {@link Pong} on the same connection.
    *
-   * @param lastPongNanos the {@link Pong#nanos} of the receiver's last answer, which bounds the age
-   *     of this message; null unless the sender counts the receiver as alive
-   * @param nanos the sender's clock
+   * @param syncedPosition the position below which the sender's WAL is durable
    * @param livePeerIds the peers that answer the sender
-   * @param exchangingPeerIds the peers whose messages may depend on a later position than that of
-   *     {@code progress}
    */
   @Tag(0)
-  record Ping(
-      Progress progress,
-      @Nullable Long lastPongNanos,
-      long nanos,
-      List<Integer> livePeerIds,
-      List<Integer> exchangingPeerIds)
+  record Ping(long syncedPosition, HostClaim claim, List<Integer> livePeerIds)
       implements ControlMessage {}
-
-  /**
-   * What the sender's witnesses must know. It is not answered.
-   *
-   * @param isVerified whether the log below {@code syncedPosition} is known to lack nothing that an
-   *     earlier boot promised
-   */
-  @Tag(20)
-  record Progress(long syncedPosition, boolean isVerified) implements ControlMessage {}
-
-  /** The sender closes its connection for {@link Progress}, but keeps running. */
-  @Tag(21)
-  record ReportsEnded() implements ControlMessage {}
 
   /**
    * Shows that messages flow in both directions.
    *
-   * @param nanos the clock of the answering node
-   * @param pingNanos the {@link Ping#nanos} that it answers
-   * @param callerPort the port from which the answering node sees the connection come
+   * @param callerHostId the caller's host id at the answering node, or 0 if it has none
    * @param isCallerAlive whether the answering node reaches the caller at its address
    * @param isDegraded whether the answering node should lead no shard
    * @param observations what the answering node has seen of the caller's earlier boots
-   * @param attestation null if a rollback of the caller's disk could be consistent with {@code
-   *     observations}
    */
   @Tag(1)
   record Pong(
       long incarnation,
-      long nanos,
-      long pingNanos,
-      int callerPort,
+      long callerHostId,
       boolean isCallerAlive,
       boolean isDegraded,
       @Nullable Shortage shortage,
-      List<Observation> observations,
-      @Nullable Attestation attestation)
+      List<Observation> observations)
       implements ControlMessage {}
 
   /** Routes that changed, or all of them on a new connection. */
@@ -105,11 +76,6 @@ public sealed interface ControlMessage {
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}
 
-  /**
-   * A witness's statement that its observations cover everything that a node has promised.
-   *
-   * @param unobservedNodeIds the exceptions: the node's last reports may have been lost, and it may
-   *     have continued with these peers
-   */
-  record Attestation(List<Integer> unobservedNodeIds) {}
+  /** Replaces the sender's host id at the receiver by {@code hostId}, if it is the expected one. */
+  record HostClaim(long expectedHostId, long hostId) {}
 }

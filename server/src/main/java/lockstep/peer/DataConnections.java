@@ -40,7 +40,7 @@ public final class DataConnections {
   private final EventLoop loop;
   private final Network network;
   private final PeerDirectory directory;
-  private final Witness witness;
+  private final PeerPositions positions;
   private final Exchange exchange;
   private final long maxSilentProbeCount;
   private final Int2ObjectMap<DataConnection> connectionsByNode =
@@ -51,13 +51,13 @@ public final class DataConnections {
       EventLoop loop,
       Network network,
       PeerDirectory directory,
-      Witness witness,
+      PeerPositions positions,
       Exchange exchange,
       long maxSilentProbeCount) {
     this.loop = loop;
     this.network = network;
     this.directory = directory;
-    this.witness = witness;
+    this.positions = positions;
     this.exchange = exchange;
     this.maxSilentProbeCount = maxSilentProbeCount;
   }
@@ -81,7 +81,7 @@ public final class DataConnections {
     List.copyOf(connectionsByNode.values()).forEach(DataConnection::refresh);
     for (Peer peer : directory.getPeers()) {
       if (peer.getNodeId() > directory.getOwnNodeId()
-          && peer.canExchange()
+          && peer.isAlive()
           && !connectionsByNode.containsKey(peer.getNodeId())) {
         DataConnection opened = new DataConnection(peer);
         opened.path =
@@ -141,7 +141,7 @@ public final class DataConnections {
     void tryStart() {
       if (peerBoot == null
           || connection == null
-          || !peer.canExchange()
+          || !peer.isAlive()
           || peer.getIncarnation() != peerBoot.incarnation()) {
         return;
       }
@@ -149,8 +149,8 @@ public final class DataConnections {
         byte[] ownBoot = BOOT_CODEC.encode(directory.createHello(peer.getNodeId()).boot());
         connection.send(ownBoot, ownBoot.length);
       }
-      peer.setExchangedPosition(Long.MAX_VALUE);
-      positionObserver = witness.getRecord(peerBoot)::observe;
+
+      positionObserver = positions.createObserver(peerBoot);
       exchange.setConnection(peer.getNodeId(), connection);
     }
 
@@ -199,9 +199,7 @@ public final class DataConnections {
         isClosed = true;
         connectionsByNode.remove(peer.getNodeId());
         exchange.setConnection(peer.getNodeId(), null);
-        if (positionObserver != null) {
-          peer.setExchangedPosition(exchange.getEndPosition());
-        }
+
         if (outbound != null) {
           outbound.close();
         } else if (connection != null) {

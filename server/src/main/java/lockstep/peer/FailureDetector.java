@@ -1,6 +1,5 @@
 package lockstep.peer;
 
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -57,29 +56,6 @@ public final class FailureDetector {
       monitors.computeIfAbsent(peer, Monitor::new).handleTick();
     }
     tickCount++;
-    confirmAnnouncements();
-  }
-
-  /** Releases what waits for this node's witnesses to know of its start, or of a live peer. */
-  private void confirmAnnouncements() {
-    Collection<Peer> peers = directory.getPeers();
-    if (tickCount > timeouts.getStartDelayNanos() * TICKS_PER_TIMEOUT / timeouts.failureNanos()
-        || peers.stream().allMatch(Peer::hasAnswered)) {
-      directory.markStartAnnounced();
-    }
-    long maxSilenceNanos = Witness.SILENCE_TIMEOUT_COUNT * timeouts.failureNanos();
-    for (Peer peer : peers) {
-      if (peer.isAlive()
-          && !peer.canExchange()
-          && peers.stream()
-              .noneMatch(
-                  witness ->
-                      !witness.equals(peer)
-                          && witness.mayOverlook(peer, maxSilenceNanos, loop.nanoTime()))) {
-        peer.allowExchange();
-        events.handleLivenessChange(peer);
-      }
-    }
   }
 
   /** Sends {@code message}, or drops it if {@code nodeId} is not connected. */
@@ -137,7 +113,7 @@ public final class FailureDetector {
     }
 
     void sendPing() {
-      send(directory.createPing(peer, events.getProgress(), loop.nanoTime()));
+      forEachLink(ControlLink::sendPing);
     }
 
     void send(ControlMessage message) {
@@ -172,7 +148,6 @@ public final class FailureDetector {
       if (!link.equals(active)) {
         activateLink(link);
       }
-      confirmAnnouncements();
     }
 
     private void activateLink(ControlLink link) {

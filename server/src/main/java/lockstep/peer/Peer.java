@@ -1,6 +1,5 @@
 package lockstep.peer;
 
-import java.util.Collections;
 import java.util.List;
 import lockstep.cluster.Shortage;
 import lockstep.transport.Address;
@@ -14,7 +13,6 @@ public final class Peer {
   private volatile boolean isAlive;
   private volatile @Nullable Peer relay;
   private volatile List<Integer> livePeerIds = List.of();
-  private volatile ControlMessage.@Nullable Attestation attestation;
   private volatile boolean reachesThisNode;
   private volatile boolean isOneWay;
   private volatile @Nullable Address resolvedAddress;
@@ -25,19 +23,9 @@ public final class Peer {
   private volatile long connectionEpoch;
   private volatile @Nullable Long lastDegradedNanos;
   private @Nullable Long downSinceNanos;
-  private long lastPongNanos;
-  private long aliveSinceNanos;
 
   /** While {@code reachesThisNode} is false, the arrival of the first pong that reported it. */
   private long oneWaySinceNanos;
-
-  /** When the last pong arrived, and when its ping was sent, on this node's clock. */
-  private @Nullable Long answerNanos;
-
-  private long answeredPingNanos;
-  private volatile boolean isBehindProxy = true;
-  private volatile boolean canExchange;
-  private volatile long exchangedPosition;
 
   Peer(int nodeId, Address address) {
     this.nodeId = nodeId;
@@ -88,15 +76,6 @@ public final class Peer {
     return isAlive && relay == null;
   }
 
-  /** Returns whether something other than the peer's host may accept connections to it. */
-  boolean isBehindProxy() {
-    return isBehindProxy;
-  }
-
-  void setBehindProxy(boolean behindProxy) {
-    isBehindProxy = behindProxy;
-  }
-
   /** Returns the node through which the peer last answered, or null if it did so directly. */
   @Nullable Peer getRelay() {
     return relay;
@@ -118,15 +97,6 @@ public final class Peer {
   /** Returns what the peer lacks, or null if it lacks nothing or is down. */
   public @Nullable Shortage getShortage() {
     return isAlive ? shortage : null;
-  }
-
-  /**
-   * Returns whether the peer has confirmed that this node's disk lacks nothing that only {@code
-   * absentNodeIds} know of.
-   */
-  public boolean vouchesWithout(List<Integer> absentNodeIds) {
-    ControlMessage.Attestation current = attestation;
-    return current != null && Collections.disjoint(current.unobservedNodeIds(), absentNodeIds);
   }
 
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
@@ -165,53 +135,12 @@ public final class Peer {
     connectionEpoch = epoch;
   }
 
-  /** Returns whether the peer is alive, and this node's witnesses know that it is. */
-  boolean canExchange() {
-    return canExchange;
-  }
-
-  void allowExchange() {
-    canExchange = true;
-  }
-
-  /** Returns the WAL position that covers all data that was exchanged with the peer. */
-  long getExchangedPosition() {
-    return exchangedPosition;
-  }
-
-  void setExchangedPosition(long position) {
-    exchangedPosition = position;
-  }
-
-  /** Control loop only, like the following methods. */
-  @Nullable Long findLastPongNanos() {
-    return isAlive ? lastPongNanos : null;
-  }
-
-  boolean hasAnswered() {
-    return answerNanos != null;
-  }
-
-  /** Returns whether this peer could vouch by a ping from before {@code other} came up. */
-  boolean mayOverlook(Peer other, long maxSilenceNanos, long nowNanos) {
-    return answerNanos != null
-        && answeredPingNanos - other.aliveSinceNanos <= 0
-        && nowNanos - answerNanos < maxSilenceNanos
-        && nowNanos - other.aliveSinceNanos < maxSilenceNanos;
-  }
-
   /** {@code connectTimeoutNanos} is the time that the peer has to connect to this node. */
   void markAlive(ControlMessage.Pong pong, long connectTimeoutNanos, long nowNanos) {
     if (!isAlive || isDegraded) {
       healthySinceNanos = nowNanos;
     }
-    if (!isAlive) {
-      aliveSinceNanos = nowNanos;
-    }
-    answerNanos = nowNanos;
-    answeredPingNanos = pong.pingNanos();
     incarnation = pong.incarnation();
-    lastPongNanos = pong.nanos();
     isDegraded = pong.isDegraded();
     if (pong.isDegraded()) {
       lastDegradedNanos = nowNanos;
@@ -222,15 +151,11 @@ public final class Peer {
     }
     reachesThisNode = pong.isCallerAlive();
     isOneWay = !reachesThisNode && nowNanos - oneWaySinceNanos >= connectTimeoutNanos;
-    if (pong.attestation() != null) {
-      attestation = pong.attestation();
-    }
     isAlive = true;
   }
 
   void markFailed(long nowNanos) {
     downSinceNanos = nowNanos;
-    canExchange = false;
     isAlive = false;
   }
 }

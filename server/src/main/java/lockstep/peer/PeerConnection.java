@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection implements ConnectionHandler {
   /** Receives the events of the connection, until it is closed from this side. */
   interface Listener {
-    default void handleEstablished() {}
 
     /** The peer has accepted the handshake. */
     void handleReady(Connection connection);
@@ -66,13 +65,6 @@ final class PeerConnection implements ConnectionHandler {
 
     if (connection != null) {
       connection.close();
-    }
-  }
-
-  @Override
-  public void handleEstablished() {
-    if (!isClosed) {
-      listener.handleEstablished();
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
@@ -26,7 +25,7 @@ public final class PeerDirectory {
   private volatile boolean isDegraded;
   private volatile boolean isStopping;
   private volatile boolean isSlow;
-  private volatile boolean isStartAnnounced;
+
   private volatile @Nullable Shortage shortage;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
@@ -47,18 +46,6 @@ public final class PeerDirectory {
   /** Returns whether this process created its data directory, which rules out a rollback. */
   public boolean isFirstBoot() {
     return boot.bootCounter() == 1;
-  }
-
-  /**
-   * Returns whether no {@link Witness} can miss this boot: each has answered, or has had no refusal
-   * from this node's port for too long.
-   */
-  public boolean isStartAnnounced() {
-    return isStartAnnounced || isFirstBoot();
-  }
-
-  void markStartAnnounced() {
-    isStartAnnounced = true;
   }
 
   public ClusterDescriptor getDescriptor() {
@@ -161,17 +148,6 @@ public final class PeerDirectory {
         .toList();
   }
 
-  /** Control loop only. */
-  ControlMessage.Ping createPing(Peer target, ControlMessage.Progress progress, long nowNanos) {
-    return new ControlMessage.Ping(
-        progress,
-        target.findLastPongNanos(),
-        nowNanos,
-        listPeerIds(Peer::isAlive),
-        listPeerIds(
-            peer -> peer.isAlive() || peer.getExchangedPosition() > progress.syncedPosition()));
-  }
-
   /** Returns a node that reaches {@code target}, or null. Successive attempts try all of them. */
   @Nullable Peer selectRelay(Peer target, int attemptCount) {
     List<Peer> relays =
@@ -190,8 +166,8 @@ public final class PeerDirectory {
     return connectionEpoch == peer.getConnectionEpoch() && peer.equals(findPeer(peer.getNodeId()));
   }
 
-  List<Integer> listPeerIds(Predicate<Peer> filter) {
-    return getPeers().stream().filter(filter).map(Peer::getNodeId).toList();
+  List<Integer> listLivePeerIds() {
+    return getPeers().stream().filter(Peer::isAlive).map(Peer::getNodeId).toList();
   }
 
   PeerHello createHello(int targetNodeId) {

@@ -6,14 +6,16 @@ import lockstep.peer.ControlMessage.Observation;
 
 /** What the control connections need from their node, and report to it, on the control loop. */
 public interface PeerEvents {
-  ControlMessage.Progress getProgress();
+  long getSyncedPosition();
+
+  RestartProver getProver();
 
   List<Route> getRoutes();
 
   /** Returns whether this node's disk is consistent with {@code observation}. */
-  boolean checkObservation(int witnessNodeId, Observation observation);
+  boolean checkObservation(int observerNodeId, Observation observation);
 
-  /** {@link Peer#isAlive} or {@link Peer#canExchange} has changed. */
+  /** {@link Peer#isAlive} has changed. */
   void handleLivenessChange(Peer peer);
 
   /** Handles any message but a ping or its answer. */

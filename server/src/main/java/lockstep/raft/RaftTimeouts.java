@@ -1,14 +1,10 @@
 package lockstep.raft;
 
-import java.time.Duration;
-
 /**
  * The timeouts of Raft, all derived from the node's failure timeout. The failure detector starts
  * nearly all elections, so the per-shard timeouts are long, and a busy event loop causes none.
  */
 public record RaftTimeouts(long failureNanos) {
-  /** Outlasts the pauses of a witness, which do not grow with the failure timeout. */
-  private static final long PREFERRED_START_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** Silence after which a follower abandons a leader whose node is alive, and the reverse. */
   public long getElectionNanos() {
@@ -18,12 +14,6 @@ public record RaftTimeouts(long failureNanos) {
   /** Replaces {@link #getElectionNanos} while long calls explain the silence. */
   public long getBlockedElectionNanos() {
     return 8 * getElectionNanos();
-  }
-
-  /** Time for which a new boot promises nothing, unless all of its peers have answered. */
-  public long getStartDelayNanos() {
-    return Math.max(
-        getElectionNanos(), Math.min(PREFERRED_START_DELAY_NANOS, 2 * getElectionNanos()));
   }
 
   public long getHeartbeatNanos() {

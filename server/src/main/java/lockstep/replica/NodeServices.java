@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import lockstep.cluster.RoutingTable;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
+import lockstep.peer.RestartProver;
 import lockstep.raft.EntryId;
 import lockstep.raft.RaftTimeouts;
 import lockstep.shard.StateMachineFactory;
@@ -22,6 +23,7 @@ import lockstep.storage.WriteAheadLog;
  */
 public record NodeServices(
     PeerDirectory directory,
+    RestartProver prover,
     RoutingTable routes,
     WriteAheadLog wal,
     SnapshotStore snapshots,

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Member;
@@ -171,7 +170,8 @@ final class RecoveryGate {
 
   /** {@code skip} is null unless an operator accepts the risk of a loss. */
   private void evaluateReports(@Nullable TermSkip skip) {
-    // A live peer has also compared this node's disk with what it witnessed.
+    // A live peer has also compared this node's disk with the positions that it saw, and stores its
+    // host id.
     reportsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<ReplicaSummary> summaries = new ArrayList<>(List.of(createSummary()));
     for (LogReport report : reportsByNode.values()) {
@@ -195,19 +195,16 @@ final class RecoveryGate {
     boolean hasMajority =
         membership.getVoters().stream().filter(this::hasReported).count()
             >= membership.getQuorumSize();
-    boolean isVouchedFor = hasMajority && hasWitness(absentNodeIds);
-    boolean hasEnoughReports = absentNodeIds.isEmpty() || (isVouchedFor && hasTimeoutPassed);
+    boolean hasProvenMajority = hasMajority && isProven(membership);
+    boolean hasEnoughReports = absentNodeIds.isEmpty() || (hasProvenMajority && hasTimeoutPassed);
     isBehindQuarantine = hasEnoughReports && !isOpen() && hasQuarantinedCommitAfter(latestLog);
     if ((hasEnoughReports && !isBehindQuarantine) || hasVerifiedMajority(membership, highestTerm)) {
-      awaitedNodeIds = List.of();
-      if (directory.isStartAnnounced()) {
-        open(latestLog, highestTerm);
-      }
+      open(latestLog, highestTerm);
     } else if (skip != null && hasMajority) {
       raft.abstainThrough(skip.skipTerms(highestTerm));
       open(latestLog, highestTerm);
     } else {
-      awaitedNodeIds = isVouchedFor || isForced ? List.of() : absentNodeIds;
+      awaitedNodeIds = hasProvenMajority || isForced ? List.of() : absentNodeIds;
     }
     if (allowsLeadership()) {
       isVerified = true;
@@ -291,16 +288,38 @@ final class RecoveryGate {
     return hasLeader && verifiedCount >= membership.getQuorumSize();
   }
 
-  private boolean hasWitness(List<Integer> absentNodeIds) {
-    if (directory.isFirstBoot()) {
-      return true;
+  private boolean isProven(Membership latestMembership) {
+    // The disk's own membership counts too: a run that it lacks may have changed that.
+    return directory.isFirstBoot()
+        || (!isForced
+            && hasHostIdQuorum(latestMembership)
+            && hasHostIdQuorum(raft.getMembership())
+            && context.getServices().prover().isProven(shard));
+  }
+
+  /**
+   * Returns whether a reporting peer would have the host id of a run on another host. Such a run
+   * had a majority of the other voters store it, or all nodes if this one is the sole voter.
+   */
+  private boolean hasHostIdQuorum(Membership membership) {
+    int voterCount = membership.getVoters().size();
+    if (voterCount == 1) {
+      return directory.getDescriptor().replicaCount() > 1 && !reportsByNode.isEmpty();
     }
-    for (Peer peer : directory.getPeers()) {
-      if (peer.vouchesWithout(absentNodeIds)) {
-        return true;
+    int absentCount = 0;
+    int unverifiedCount = 0;
+    for (Member voter : membership.getVoters()) {
+      LogReport report = reportsByNode.get(voter.nodeId());
+      if (report == null) {
+        absentCount += voter.nodeId() == directory.getOwnNodeId() ? 0 : 1;
+      } else if (report.summary() == null || !report.summary().isVerified()) {
+        unverifiedCount++;
       }
     }
-    return false;
+    // Unverified peers may be rolled back too, as far as that leaves the damage a minority.
+    int maxDamagedPeerCount = Math.max(0, (voterCount - 1) / 2 - 1);
+    return absentCount + Math.min(unverifiedCount, maxDamagedPeerCount)
+        < membership.getQuorumSize();
   }
 
   private void open(LogPrefix latestLog, long highestTerm) {

@@ -44,6 +44,7 @@ public final class ShardHost {
   private final UsageTracker usage = new UsageTracker();
 
   private volatile boolean isVerified;
+  private volatile boolean hasVerifiedReplica;
   private volatile @Nullable Route followedRoute;
   private @Nullable Replica replica;
   private @Nullable Identity identity;
@@ -79,6 +80,11 @@ public final class ShardHost {
    */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  /** As {@link #isVerified}, but false without a replica, which a rollback may have removed. */
+  public boolean hasVerifiedReplica() {
+    return hasVerifiedReplica;
   }
 
   /**
@@ -237,7 +243,8 @@ public final class ShardHost {
     if (replica != null) {
       replica.handleTick();
     }
-    isVerified = replica == null || replica.getGate().isVerified();
+    hasVerifiedReplica = replica != null && replica.getGate().isVerified();
+    isVerified = replica == null || hasVerifiedReplica;
     publishUsage();
     followedRoute = route;
   }

@@ -21,6 +21,7 @@ import lockstep.protocol.Limits;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.storage.FileDisk;
+import lockstep.storage.TmpfsMarkerStore;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.Network;
@@ -192,11 +193,13 @@ public final class Server implements Closeable {
             configuration.nodeOptions().nodeId(), configuration.eventLoopCount(), this::halt);
 
     private @Nullable DiskSpaceSampler diskSpace;
+    private @Nullable TmpfsMarkerStore markers;
     private @Nullable Node node;
 
     void start() throws IOException {
       diskSpace =
           new DiskSpaceSampler(configuration.dataDirectory(), configuration.diskQuotaBytes());
+      markers = configuration.createMarkerStore();
       MemoryBudget memory = configuration.nodeOptions().limits().createMemoryBudget();
       SandboxEvaluator evaluator =
           new SandboxEvaluator(
@@ -212,6 +215,7 @@ public final class Server implements Closeable {
               threads.getBackgroundExecutor(),
               network,
               disk,
+              markers,
               diskSpace,
               diskSpace::getFileSystemFreeBytes,
               memory,
@@ -235,10 +239,19 @@ public final class Server implements Closeable {
       if (diskSpace != null) {
         diskSpace.close();
       }
-      threads.stop();
       if (node != null) {
-        node.close();
+        node.prepareClose();
+      }
+      threads.stop();
+      try {
+        if (node != null) {
+          node.close();
+        }
+      } finally {
         node = null;
+        if (markers != null) {
+          markers.close();
+        }
       }
     }
 

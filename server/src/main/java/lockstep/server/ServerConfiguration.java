@@ -16,6 +16,7 @@ import lockstep.node.NodeOptions;
 import lockstep.node.ResourceLimits;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.shard.ShardOptions;
+import lockstep.storage.TmpfsMarkerStore;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyNetwork;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The validated settings of one server. docs/configuration.md describes each key. */
 public record ServerConfiguration(
     Path dataDirectory,
+    Path markerDirectory,
     @Nullable Path pidFile,
     @Nullable Path tlsCredentialFile,
     @Nullable Address httpAddress,
@@ -44,6 +46,8 @@ public record ServerConfiguration(
     int loopCount = Math.max(1, coreCount < 6 ? coreCount * 3 / 4 : coreCount / 2);
     return new ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
+        file.getValue(
+            Setting.MARKER_DIRECTORY, file::resolvePath, TmpfsMarkerStore.DEFAULT_DIRECTORY),
         file.findValue(Setting.PID_FILE, file::resolvePath),
         file.findValue(Setting.TLS_CREDENTIAL_FILE, file::resolvePath),
         parseHttpAddress(file),
@@ -55,6 +59,12 @@ public record ServerConfiguration(
         parseNodeOptions(file, Runtime.getRuntime().maxMemory()),
         parseShardOptions(file),
         parseSandboxLimits(file));
+  }
+
+  /** Returns a store for the host marker of the data directory, which must exist. */
+  public TmpfsMarkerStore createMarkerStore() throws IOException {
+    return new TmpfsMarkerStore(
+        markerDirectory, dataDirectory, nodeOptions.clusterName() + "/" + nodeOptions.nodeId());
   }
 
   /** Returns the server's network. Throws if the credential file cannot be used. */

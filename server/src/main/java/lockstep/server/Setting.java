@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Setting {
   NODE_ID,
   DATA_DIRECTORY,
+  MARKER_DIRECTORY,
   CLUSTER_NAME,
   ZONE,
   LISTEN_ADDRESS,

@@ -106,6 +106,7 @@ public final class DirectoryAdoption {
         writer.publish();
       }
     }
+    disk.createFile(FileNames.ADOPTED).close();
     new AtomicFile<>(disk, FileNames.METADATA, NodeMetadata.FILE_CODEC)
         .write(metadata.withDescriptor(newDescriptor));
   }

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 record FileNames(long incarnation) {
   static final String METADATA = "node.meta";
+  static final String STOP_TOKEN = "stop-token";
+
+  /** An empty file that makes the next start ignore its host marker and stop token. */
+  static final String ADOPTED = "adopted";
+
   static final String TEMPORARY_SUFFIX = ".tmp";
   static final String QUARANTINE_PREFIX = "quarantine-";
 

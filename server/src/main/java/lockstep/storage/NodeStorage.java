@@ -128,8 +128,8 @@ public final class NodeStorage implements Closeable {
   }
 
   /**
-   * Returns whether a witness that saw this incarnation at the given boot and synced position
-   * proves that the directory has been rolled back.
+   * Returns whether a record of this incarnation at the given boot and synced position proves that
+   * the directory has been rolled back.
    */
   public boolean isBehind(long bootCounter, long bootId, long syncedPosition) {
     return metadata.isBehind(bootCounter, bootId, syncedPosition, wal.getSyncedPosition());

@@ -116,6 +116,7 @@ final class SegmentedWal implements WriteAheadLog, Closeable {
     }
     try {
       segments.writeDurably(position, buffers);
+      listener.handleDurable(position + batch.getSize());
     } catch (IOException failure) {
       stop(failure);
       return;

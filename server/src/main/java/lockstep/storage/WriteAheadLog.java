@@ -53,6 +53,11 @@ public interface WriteAheadLog {
 
   /** Receives the log's events, on the thread that writes it. */
   interface Listener {
+    /**
+     * Called before {@link #getSyncedPosition} returns {@code position}. A failure stops the log.
+     */
+    default void handleDurable(long position) throws IOException {}
+
     void handleSynced(long syncedPosition);
 
     /** A write or a sync failed. The log makes no further progress. */

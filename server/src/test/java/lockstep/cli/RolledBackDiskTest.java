@@ -17,6 +17,8 @@ import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 has writes that node 2 missed and that a rollback takes from node 1. It starts last. */
@@ -74,7 +76,14 @@ class RolledBackDiskTest {
     return contents;
   }
 
+  /** Rolls node 1 back, and reboots its host. */
   private void restoreFiles(TestCluster cluster, Map<Path, byte[]> contents) throws IOException {
+    cluster.deleteMarker(1);
+    restoreFilesWithoutReboot(cluster, contents);
+  }
+
+  private void restoreFilesWithoutReboot(TestCluster cluster, Map<Path, byte[]> contents)
+      throws IOException {
     for (Path file : listFiles(cluster.getDataDirectory(1))) {
       Files.delete(file);
     }
@@ -107,12 +116,52 @@ class RolledBackDiskTest {
     cluster.restart(1);
     cluster.restart(2);
     awaitStatusText(cluster, "1 shards wait for nodes [0]");
+    awaitStatusText(cluster, "Node 1 cannot prove that its disk is current: it ");
     awaitStatusText(
         cluster, "lockstep force --servers " + cluster.getServerList() + " --accept-data-loss");
   }
 
   private static TestCluster startCluster() throws IOException {
     return TestCluster.start(options -> options.setNodeCount(3).setShardCount(1));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void restartsResumeWithoutTheThirdServerUntilTheMarkerShowsARollback() throws IOException {
+    try (TestCluster cluster = startCluster()) {
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("create-counters!", 3);
+      }
+      cluster.awaitHealthy();
+      cluster.kill(0);
+      cluster.restart(1);
+      assertThat(readCounters(cluster)).isEqualTo(List.of(0L));
+
+      cluster.terminate(1);
+      Map<Path, byte[]> contents = captureFiles(cluster);
+      cluster.deleteMarker(1);
+      cluster.restart(1);
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("increment-counters!");
+      }
+
+      // No peer that has seen the later position runs.
+      cluster.kill(1);
+      cluster.kill(2);
+      restoreFilesWithoutReboot(cluster, contents);
+      cluster.restart(1);
+      Polling.waitUntil(
+          "a quarantine",
+          Duration.ofSeconds(60),
+          () ->
+              listFiles(cluster.getDataDirectory(1)).toString().contains("quarantine-")
+                  ? null
+                  : "there is none");
+      cluster.restart(0);
+      cluster.restart(2);
+      cluster.awaitHealthy();
+      assertThat(readCounters(cluster)).isEqualTo(List.of(1L));
+    }
   }
 
   @Test

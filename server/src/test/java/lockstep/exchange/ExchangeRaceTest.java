@@ -118,7 +118,7 @@ class ExchangeRaceTest {
     volatile int syncedCount;
 
     EchoNode(boolean isPaced) {
-      exchange = new Exchange(NODE_ID, networkLoop, createWal(), () -> {}, shard -> 0);
+      exchange = new Exchange(NODE_ID, networkLoop, createWal(), shard -> 0);
       exchange.setListener(new Gateway());
       port = exchange.addPort(shardLoop, new Echo());
       if (isPaced) {

@@ -16,8 +16,7 @@ class LoopPortTest implements EventLoop, LoopPort.Receiver {
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Long> messageTimes = new ArrayList<>();
-  private final LoopPort port =
-      new Exchange(0, this, null, () -> {}, shard -> 0).addPort(this, this);
+  private final LoopPort port = new Exchange(0, this, null, shard -> 0).addPort(this, this);
   private long realNanos;
   private long cachedNanos;
 

@@ -55,6 +55,7 @@ class ReplicaStateTest {
         new NodeServices(
             new PeerDirectory("test", new PeerHello.Boot(0, 1, 1, 1), descriptor),
             null,
+            null,
             createProxy(
                 WriteAheadLog.class,
                 (proxy, method, arguments) ->

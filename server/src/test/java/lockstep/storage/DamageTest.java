@@ -159,7 +159,7 @@ class DamageTest {
   @Test
   void completesTheQuarantineAfterACrashAtAnyStep() throws IOException {
     try (StorageFixture fixture = new StorageFixture(original, random)) {
-      fixture.storage.markSuspect("a witness saw a later position");
+      fixture.storage.markSuspect("a peer saw a later position");
     }
     int crashCount = 0;
     for (int round = 0; round < 300; round++) {

@@ -130,7 +130,7 @@ class NodeStorageTest {
   }
 
   @Test
-  void recognizesARollbackFromAnyWitness() throws IOException {
+  void recognizesARollbackFromAnyObservation() throws IOException {
     StorageFixture first = boot();
     first.commitRecords(10);
     FaultyDisk backup = disk.cloneDisk();

@@ -36,9 +36,9 @@ public final class DiskDamageScenario implements Scenario {
     EMPTY_DIRECTORY,
     FLIPPED_BIT,
     TRUNCATED_FILE,
-    /** The other holder stays up as the witness, but is cut off from the third server. */
+    /** With a reboot. The other holder stays up, but is cut off from the third server. */
     ROLLBACK_IN_PLACE,
-    /** The same, but the two sound servers reach each other by a tunnel, and so may answer. */
+    /** Without a reboot. The two sound servers reach each other by a tunnel, and so may answer. */
     ROLLBACK_WITH_TUNNEL;
 
     boolean isRollback() {
@@ -127,6 +127,9 @@ public final class DiskDamageScenario implements Scenario {
       case TRUNCATED_FILE -> directory.truncateWal();
       case ROLLBACK_IN_PLACE, ROLLBACK_WITH_TUNNEL ->
           directory.rollBackInPlace(Objects.requireNonNull(backup));
+    }
+    if (damage == Damage.ROLLBACK_IN_PLACE) {
+      cluster.deleteMarker(damaged);
     }
     Threads.runAll(2, index -> cluster.restart(index == 0 ? damaged : lagging));
     // A new client has seen no index that would make a stale leader refuse it.

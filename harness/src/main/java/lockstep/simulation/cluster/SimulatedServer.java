@@ -24,10 +24,12 @@ import lockstep.shard.StateMachineFactory;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.CheckedStateMachine.LogPosition;
 import lockstep.simulation.environment.Host;
+import lockstep.simulation.environment.ProcessKilledError;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.simulation.environment.SimulatedTmpfs;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.workload.ProgramEvaluator;
 import lockstep.transport.EventLoop;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a production {@link Node}, and restarts it after a failed disk call. */
 public final class SimulatedServer {
+  /** The machines on which the disk can run, all at the same address. */
+  public static final int MACHINE_COUNT = 3;
+
   private static final long MAX_RESTART_DELAY = 500 * MILLISECOND;
 
   private final Scheduler scheduler;
@@ -47,6 +52,9 @@ public final class SimulatedServer {
   private final Host host;
   private final SimulatedDisk disk;
   private final Map<Integer, CheckedStateMachine> stateMachines = new TreeMap<>();
+  private final List<SimulatedTmpfs> machines =
+      Stream.generate(SimulatedTmpfs::new).limit(MACHINE_COUNT).toList();
+  private int machineIndex;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
 
@@ -163,7 +171,39 @@ public final class SimulatedServer {
     killProcess();
     if (isPowerLoss) {
       disk.losePower();
+      rebootMachine();
     }
+  }
+
+  /** As {@link #startOutage}, but the process ends as after SIGTERM, and may write a stop token. */
+  public void startCleanOutage() {
+    SimulatedProcess stopping = process;
+    if (stopping != null && !stopping.isPaused()) {
+      // No other task runs before the kill, as if the threads had stopped.
+      Node running = Objects.requireNonNull(node);
+      try {
+        running.startShutdown();
+        running.prepareClose();
+        running.close();
+      } catch (IOException | ProcessKilledError failure) {
+        scheduler.trace(host, "writes no stop token:", failure);
+      }
+    }
+    startOutage(/* isPowerLoss= */ false);
+  }
+
+  /** Empties the tmpfs of the machine of a stopped server. */
+  public void rebootMachine() {
+    machines.get(machineIndex).clear();
+  }
+
+  public int getMachineIndex() {
+    return machineIndex;
+  }
+
+  /** Attaches the disk of a stopped server to another machine. The previous one stays up. */
+  public void moveToMachine(int index) {
+    machineIndex = index;
   }
 
   public void endOutage() {
@@ -251,6 +291,7 @@ public final class SimulatedServer {
             background,
             network.attachProcess(host, started),
             disk.mount(started),
+            machines.get(machineIndex).mount(started),
             () -> freeDiskBytes,
             () -> freeDiskBytes,
             memory,

@@ -29,6 +29,11 @@ public record StatusRound(ClusterProfile profile, List<NodeStatus> nodes) {
         .allMatch(ReplicaStatus::isReplicating);
   }
 
+  /** Returns whether the restart proof of every node lists its replicas. */
+  public boolean areNodesVerified() {
+    return nodes.stream().allMatch(node -> node.health() != null && node.health().isVerified());
+  }
+
   private boolean isShardHealthy(int shard) {
     List<ReplicaStatus> replicas = getReplicas(shard).toList();
     ReplicaStatus leader = findLeader(shard).orElse(null);

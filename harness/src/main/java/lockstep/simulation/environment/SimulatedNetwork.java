@@ -146,14 +146,14 @@ public final class SimulatedNetwork {
       if (scheduler.getTime() >= deadline) {
         loop.addSocketEvent(() -> handler.handleClose("connection timed out"));
       } else if (source.rejectsBlockedConnections && source.blockCounts.containsKey(target)) {
-        loop.addSocketEvent(() -> handler.handleClose(ConnectionHandler.REFUSED));
+        loop.addSocketEvent(() -> handler.handleClose("connection refused"));
       } else if (!source.canReach(target)
           || !target.canReach(source)
           || source.dropsOutboundConnections
           || target.dropsInboundConnections) {
         scheduler.schedule(SYN_RETRANSMISSION_DELAY, this::sendSyn);
       } else if (listener == null) {
-        loop.addSocketEvent(() -> handler.handleClose(ConnectionHandler.REFUSED));
+        loop.addSocketEvent(() -> handler.handleClose("connection refused"));
       } else {
         Network.Acceptor acceptor = listener.acceptor();
         SimulatedLoop acceptingLoop = (SimulatedLoop) acceptor.selectLoop(lane);
@@ -162,7 +162,6 @@ public final class SimulatedNetwork {
         Socket.connectPair(connecting, accepted);
         loop.addSocketEvent(
             () -> {
-              handler.handleEstablished();
               connecting.open(handler);
             });
         acceptingLoop.addSocketEvent(

@@ -136,7 +136,7 @@ public final class Socket implements Connection {
     }
     byte[] packet = incoming.remove();
     if (packet.length == 0) {
-      closeLocally(packet == RESET ? "connection reset" : ConnectionHandler.CLOSED_IN_ORDER);
+      closeLocally(packet == RESET ? "connection reset" : "closed by the peer");
     } else {
       getPeer().unreadBytes -= packet.length;
       Objects.requireNonNull(handler).handleFrame(packet, packet.length - PADDING_BYTES);
@@ -171,11 +171,6 @@ public final class Socket implements Connection {
       closeLocally("closed locally");
       sendPacket(END_OF_STREAM);
     }
-  }
-
-  @Override
-  public void abort() {
-    reset(/* isPeerNotified= */ true);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import lockstep.raft.RaftTimeouts;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
@@ -24,21 +25,27 @@ final class DiskFaults {
   private static final long REPAIR_POLL_INTERVAL = 150 * MILLISECOND;
 
   /** Time in which connected peers learn a node's WAL position, or report it to the node. */
-  private static final long WITNESS_DURATION = 700 * MILLISECOND;
+  private static final long OBSERVATION_DURATION = 700 * MILLISECOND;
+
+  /** {@code holders} commit writes with {@code target}, which {@code laggingServers} miss. */
+  private record RollbackRoles(
+      SimulatedServer target,
+      List<SimulatedServer> holders,
+      List<SimulatedServer> laggingServers) {}
 
   private final FaultContext context;
   private final NetworkFaults networkFaults;
   private final Scheduler scheduler;
   private final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
   private final Map<SimulatedServer, List<SimulatedDisk.Image>> images = new HashMap<>();
-  private final long witnessDuration;
+  private final long observationDuration;
   private long lastDamageTime;
 
   DiskFaults(FaultContext context, NetworkFaults networkFaults) {
     this.context = context;
     this.networkFaults = networkFaults;
     this.scheduler = context.scheduler;
-    witnessDuration = context.cluster.getProfile().scaleDuration(WITNESS_DURATION);
+    observationDuration = context.cluster.getProfile().scaleDuration(OBSERVATION_DURATION);
     context.cluster.getServers().forEach(this::captureImage);
   }
 
@@ -101,16 +108,15 @@ final class DiskFaults {
    * Does damage that only the node's peers can detect, and runs the simulation with no other fault
    * before and after it, so that they are up.
    */
-  void damageDiskBeforeWitnesses() {
+  void damageDiskWhilePeersRun() {
     context.endAllFaults();
     context.cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
     SimulatedServer target = context.selectServer();
     SimulatedDisk.Image image = selectImage(target);
     boolean isRollback = scheduler.drawBoolean(0.7);
-    boolean isWitnessed =
-        isRollback && image.getLogSyncCount() < target.getDisk().getLogSyncCount();
+    boolean isObserved = isRollback && image.getLogSyncCount() < target.getDisk().getLogSyncCount();
     long incarnation = target.getIncarnation();
-    scheduler.runFor(witnessDuration);
+    scheduler.runFor(observationDuration);
     context.workload.startBursts();
     scheduler.runFor(scheduler.drawLogUniform(MILLISECOND, 20 * MILLISECOND));
     long duration = scheduler.drawLogUniform(MILLISECOND, SECOND);
@@ -121,8 +127,8 @@ final class DiskFaults {
             isRollback
                 ? server -> restoreImage(server, image, true)
                 : server -> "flipped bit in " + server.getDisk().flipRandomBit(true));
-    scheduler.runFor(duration + witnessDuration);
-    if (isDamaged && isWitnessed) {
+    scheduler.runFor(duration + observationDuration);
+    if (isDamaged && isObserved) {
       context.cluster.waitForStatus(
           target + " has discarded its rolled-back files",
           status -> target.getIncarnation() != incarnation);
@@ -134,7 +140,85 @@ final class DiskFaults {
    * of that majority lose their memory and start last. The remaining servers missed the writes,
    * because they were stopped, paused or cut off.
    */
-  void rollBackDiskWithoutWitnesses() {
+  void rollBackDiskUnobserved() {
+    RollbackRoles roles = drawRollbackRoles();
+    SimulatedServer target = roles.target();
+    List<SimulatedServer> holders = roles.holders();
+    List<SimulatedServer> laggingServers = roles.laggingServers();
+    if (scheduler.drawBoolean(0.3)) {
+      // The last thing that the lagging servers hear is that the holders are unreachable.
+      // They are cut off from the holders too, or they would relay the target's connections.
+      List<SimulatedServer> others = new ArrayList<>(laggingServers);
+      others.add(target);
+      networkFaults.separateServers(others, holders, /* isOneWay= */ false, observationDuration);
+      scheduler.runFor(observationDuration - MILLISECOND);
+    }
+    SimulatedDisk.Image image =
+        scheduler.drawBoolean(0.5) ? selectImage(target) : target.getDisk().captureImage();
+    long lagDuration =
+        observationDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
+    laggingServers.forEach(
+        server ->
+            ServerExclusion.excludeServer(
+                context, networkFaults, server, lagDuration + MILLISECOND));
+    context.scheduleBursts(lagDuration);
+    scheduler.runFor(lagDuration);
+    rollBackWithoutHolders(roles, image, target.getMachineIndex());
+  }
+
+  /**
+   * As {@link #rollBackDiskUnobserved}, but to an image of the stopped server, so that the rollback
+   * undoes a whole run on any machine. Either group of peers may miss that stop, and the start.
+   */
+  void rollBackRestart() {
+    RollbackRoles roles = drawRollbackRoles();
+    SimulatedServer target = roles.target();
+    excludeServers(
+        scheduler.drawElement(List.of(List.of(), roles.holders(), roles.laggingServers())),
+        observationDuration + MILLISECOND);
+    scheduler.runFor(observationDuration);
+    int imageMachineIndex = target.getMachineIndex();
+    String stopKind = context.stopServerAtRandom(target);
+    SimulatedDisk.Image image = target.getDisk().captureImage();
+    long startDuration = observationDuration + getProofDuration();
+    context.recordServerFault(startDuration, stopKind, target, context.moveServerAtRandom(target));
+    boolean isStartMissed = scheduler.drawBoolean(0.5);
+    long lagDuration =
+        observationDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
+    if (isStartMissed) {
+      excludeServers(roles.laggingServers(), startDuration + lagDuration + MILLISECOND);
+    }
+    target.endOutage();
+    scheduler.runFor(startDuration);
+    if (!isStartMissed) {
+      excludeServers(roles.laggingServers(), lagDuration + MILLISECOND);
+    }
+    context.scheduleBursts(lagDuration);
+    scheduler.runFor(lagDuration);
+    rollBackWithoutHolders(roles, image, imageMachineIndex);
+  }
+
+  /** Returns the time for which a replica that has a proof still waits for absent peers. */
+  private long getProofDuration() {
+    return new RaftTimeouts(context.cluster.getProfile().shardOptions().failureTimeout().toNanos())
+        .getElectionNanos();
+  }
+
+  /** A crash is the likeliest way, since it keeps a server's proof, but not its observations. */
+  private void excludeServers(List<SimulatedServer> servers, long duration) {
+    boolean isCrash = scheduler.drawBoolean(0.7);
+    for (SimulatedServer server : servers) {
+      if (isCrash) {
+        context.recordServerFault(duration, "crash", server);
+        server.startOutage(/* isPowerLoss= */ false);
+        context.scheduleUndo(duration, server::endOutage);
+      } else {
+        ServerExclusion.excludeServer(context, networkFaults, server, duration);
+      }
+    }
+  }
+
+  private RollbackRoles drawRollbackRoles() {
     context.endAllFaults();
     context.cluster.waitForStatus(
         "all damage is repaired", status -> status.isHealthy() && damagedServers.isEmpty());
@@ -144,35 +228,37 @@ final class DiskFaults {
     while (laggingServers.size() < context.cluster.getProfile().replicaCount() / 2) {
       laggingServers.add(holders.remove(scheduler.getRandom().nextInt(holders.size())));
     }
-    if (scheduler.drawBoolean(0.3)) {
-      // The last thing that the lagging servers hear is that the holders are unreachable.
-      // They are cut off from the holders too, or they would relay the target's connections.
-      List<SimulatedServer> others = new ArrayList<>(laggingServers);
-      others.add(target);
-      networkFaults.separateServers(others, holders, /* isOneWay= */ false, witnessDuration);
-      scheduler.runFor(witnessDuration - MILLISECOND);
-    }
-    SimulatedDisk.Image image =
-        scheduler.drawBoolean(0.5) ? selectImage(target) : target.getDisk().captureImage();
-    long lagDuration = witnessDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
-    laggingServers.forEach(
-        server ->
-            ServerExclusion.excludeServer(
-                context, networkFaults, server, lagDuration + MILLISECOND));
-    context.scheduleBursts(lagDuration);
-    scheduler.runFor(lagDuration);
+    return new RollbackRoles(target, holders, laggingServers);
+  }
 
+  /** Starts the target from {@code image}, half of the time on the machine that it was taken on. */
+  private void rollBackWithoutHolders(
+      RollbackRoles roles, SimulatedDisk.Image image, int imageMachineIndex) {
+    SimulatedServer target = roles.target();
     long absenceDuration =
-        context.cluster.getProfile().scaleDuration(scheduler.drawLogUniform(SECOND, 8 * SECOND));
-    for (SimulatedServer holder : holders) {
-      context.recordServerFault(absenceDuration, "outage of a witness", holder);
+        context.cluster.getProfile().scaleDuration(scheduler.drawLogUniform(SECOND, 8 * SECOND))
+            + getProofDuration();
+    for (SimulatedServer holder : roles.holders()) {
+      context.recordServerFault(absenceDuration, "outage of a holder", holder);
       holder.startOutage(scheduler.drawBoolean(0.5));
       context.scheduleUndo(absenceDuration, holder::endOutage);
     }
+    long downDuration = scheduler.drawLogUniform(MILLISECOND, SECOND);
     applyDamage(
         target,
-        scheduler.drawLogUniform(MILLISECOND, SECOND),
-        server -> restoreImage(server, image, true));
+        downDuration,
+        server -> {
+          if (scheduler.drawBoolean(0.5)) {
+            server.moveToMachine(imageMachineIndex);
+            return restoreImage(server, image, true);
+          }
+          return restoreImage(server, image, true) + " " + context.moveServerAtRandom(server);
+        });
+    if (scheduler.drawBoolean(0.3)) {
+      scheduler.runFor(downDuration + observationDuration);
+      context.recordServerFault(0, context.stopServerAtRandom(target), target);
+      target.endOutage();
+    }
     context.scheduleBursts(absenceDuration);
     scheduler.runFor(absenceDuration);
   }
@@ -189,9 +275,9 @@ final class DiskFaults {
     }
     damagedServers.add(server);
     lastDamageTime = scheduler.getTime();
-    server.startOutage(scheduler.drawBoolean(0.5));
+    String stopKind = context.stopServerAtRandom(server);
     server.recordDamage();
-    context.recordServerFault(duration, damage.apply(server), server);
+    context.recordServerFault(duration, stopKind, damage.apply(server), server);
     context.scheduleUndo(duration, server::endOutage);
     return true;
   }
@@ -220,6 +306,6 @@ final class DiskFaults {
 
   private boolean haveDamagedServersRestarted() {
     return damagedServers.stream()
-        .allMatch(server -> server.getStartTime() < scheduler.getTime() - witnessDuration);
+        .allMatch(server -> server.getStartTime() < scheduler.getTime() - observationDuration);
   }
 }

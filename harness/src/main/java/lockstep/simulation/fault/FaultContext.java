@@ -63,6 +63,27 @@ final class FaultContext {
     }
   }
 
+  /** Ends the process of {@code server} by a crash, a power loss or a clean stop; returns which. */
+  String stopServerAtRandom(SimulatedServer server) {
+    int choice = scheduler.getRandom().nextInt(4);
+    if (choice < 2) {
+      server.startOutage(/* isPowerLoss= */ choice == 1);
+      return choice == 1 ? "power loss" : "crash";
+    }
+    server.startCleanOutage();
+    return "clean stop";
+  }
+
+  /** Moves a stopped server to any of its machines, which may reboot; returns a description. */
+  String moveServerAtRandom(SimulatedServer server) {
+    server.moveToMachine(scheduler.getRandom().nextInt(SimulatedServer.MACHINE_COUNT));
+    boolean isRebooted = scheduler.drawBoolean(0.3);
+    if (isRebooted) {
+      server.rebootMachine();
+    }
+    return (isRebooted ? "to rebooted machine " : "to machine ") + server.getMachineIndex();
+  }
+
   /** Runs {@code undo} once: after {@code duration}, or in {@link #endAllFaults}. */
   void scheduleUndo(long duration, Runnable undo) {
     pendingUndoActions.add(undo);

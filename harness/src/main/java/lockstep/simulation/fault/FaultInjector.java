@@ -40,6 +40,7 @@ public final class FaultInjector {
         List.of(
             processFaults::crashServer,
             processFaults::cutPowerOfServer,
+            processFaults::moveServer,
             processFaults::cutPowerOfAllServers,
             processFaults::cutPowerAfterStall,
             processFaults::interruptRecovery,
@@ -75,14 +76,14 @@ public final class FaultInjector {
   public void runWithFaults() {
     long endTime = scheduler.getTime() + scheduler.drawLogUniform(2 * SECOND, 10 * SECOND);
     long maxInterval = scheduler.drawLogUniform(150 * MILLISECOND, 2 * SECOND);
-    double witnessedDamageProbability = scheduler.drawBoolean(0.2) ? 0.1 : 0;
+    double observedDamageProbability = scheduler.drawBoolean(0.2) ? 0.1 : 0;
     while (scheduler.getTime() < endTime) {
       scheduler.runFor(scheduler.drawLogUniform(maxInterval / 32, maxInterval));
       if (scheduler.drawBoolean(0.3)) {
         diskFaults.captureImage(context.selectServer());
       }
-      if (scheduler.drawBoolean(witnessedDamageProbability)) {
-        diskFaults.damageDiskBeforeWitnesses();
+      if (scheduler.drawBoolean(observedDamageProbability)) {
+        diskFaults.damageDiskWhilePeersRun();
       } else {
         context.workload.startBursts();
         long delay = scheduler.drawLogUniform(200 * MICROSECOND, 20 * MILLISECOND);
@@ -92,7 +93,9 @@ public final class FaultInjector {
     }
     scheduler.runFor(scheduler.getRandom().nextLong(maxInterval));
     if (scheduler.drawBoolean(0.15)) {
-      diskFaults.rollBackDiskWithoutWitnesses();
+      diskFaults.rollBackDiskUnobserved();
+    } else if (scheduler.drawBoolean(0.2)) {
+      diskFaults.rollBackRestart();
     }
     ClusterProfile profile = context.cluster.getProfile();
     boolean isDetectionSlow = profile.shardOptions().failureTimeout().toNanos() > 3 * SECOND;
@@ -104,6 +107,11 @@ public final class FaultInjector {
     }
     if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
       MajorityLossFault.runOutage(context);
+    }
+    if (profile.nodeCount() == profile.replicaCount()
+        && profile.replicaCount() >= 3
+        && scheduler.drawBoolean(0.1)) {
+      SecondRestartFault.runOutage(context);
     }
     context.endAllFaults();
   }

@@ -56,6 +56,15 @@ final class ProcessFaults {
     runAtStorageCall(server, () -> stopServer(server, true));
   }
 
+  /** Stops a server in any way, and starts it on any of its machines. */
+  void moveServer() {
+    SimulatedServer server = context.selectServer();
+    long duration = context.drawDuration();
+    context.recordServerFault(
+        duration, context.stopServerAtRandom(server), server, context.moveServerAtRandom(server));
+    context.scheduleUndo(duration, server::endOutage);
+  }
+
   void cutPowerOfAllServers() {
     List<SimulatedServer> servers = context.cluster.getServers();
     runAtStorageCall(

@@ -76,11 +76,6 @@ final class TakerExpiryCounter implements Network {
     }
 
     @Override
-    public void handleEstablished() {
-      handler.handleEstablished();
-    }
-
-    @Override
     public void handleOpen(Connection connection) {
       handler.handleOpen(connection);
     }

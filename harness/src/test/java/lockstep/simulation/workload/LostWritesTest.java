@@ -187,15 +187,29 @@ class LostWritesTest {
     servers.forEach(SimulatedServer::endOutage);
   }
 
+  /** The disks and hosts are then the same as after a run without the writes. */
   @Test
-  @ExpectedToFail(
-      value =
-          "a shard serves an earlier state if one disk is rolled back and another is emptied in one outage",
-      withExceptions = AssertionError.class)
-  void shardStopsIfNoDiskHasATraceOfItsWrites() {
+  void shardServesAnEarlierStateIfAMajorityHasNoTraceOfItsWrites() {
     rollBackWrites(WRITE_COUNT);
     servers.get(0).recordDamage();
     servers.get(0).getDisk().erase();
+    servers.forEach(SimulatedServer::endOutage);
+
+    assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(1);
+  }
+
+  @Test
+  void shardStopsIfOnlyAHostMarkerHasATraceOfItsWrites() {
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();
+    servers.get(2).startOutage(false);
+    nodes.writeIncrements(0, WRITE_COUNT);
+    for (SimulatedServer server : servers.subList(0, 2)) {
+      server.startOutage(false);
+      server.recordDamage();
+    }
+    servers.get(0).getDisk().erase();
+    servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
     servers.forEach(SimulatedServer::endOutage);
 
     nodes.assertUnanswered(nodes.connectClient().readCount(0));
@@ -210,10 +224,18 @@ class LostWritesTest {
     holder.getDisk().erase();
     servers.forEach(SimulatedServer::endOutage);
     nodes.awaitHealthy();
+
     holder.startOutage(false);
     holder.getDisk().restoreImage(image, /* isInPlace= */ true);
+    // The shard keeps appending, at indexes that the holder applies from its own log as it loads.
+    Runnable reconnect = nodes.separate(holder.getHost(), nodes.getPeers(holder));
     nodes.cluster.forgetCommittedLogs();
     holder.endOutage();
+    while (nodes.getReplicaStatus(holder, 0).statistics() == null) {
+      nodes.scheduler.runFor(MILLISECOND);
+    }
+    nodes.cluster.forgetCommittedLogs();
+    reconnect.run();
     nodes.scheduler.runFor(10 * SECOND);
 
     assertThat(nodes.getReplicaStatus(holder, 0).role()).isEqualTo(ReplicaRole.DIVERGED);
@@ -378,17 +400,17 @@ class LostWritesTest {
       value =
           "a shard stops when a paused server returns with the history of an earlier force that a rollback hid",
       withExceptions = AssertionError.class)
-  void laterOfTwoForcesKeepsServingIfAWitnessOfTheRollbackResumes() {
-    forceTwiceWithPausedWitness(1000, 1004);
+  void laterOfTwoForcesKeepsServingIfAnObserverOfTheRollbackResumes() {
+    forceTwiceWithPausedObserver(1000, 1004);
 
     assertLaterHistoryIsServed(1 + WRITE_COUNT);
   }
 
   @ParameterizedTest
   @CsvSource({"1000, 1004, 0", "3996, 4000, 2"})
-  void bothHistoriesAreKeptIfAWitnessOfTheRollbackResumes(
+  void bothHistoriesAreKeptIfAnObserverOfTheRollbackResumes(
       long firstUnixSeconds, long secondUnixSeconds, int listedNodeId) {
-    forceTwiceWithPausedWitness(firstUnixSeconds, secondUnixSeconds);
+    forceTwiceWithPausedObserver(firstUnixSeconds, secondUnixSeconds);
 
     nodes.assertUnanswered(nodes.connectClient().readCount(0));
     assertThat(nodes.getReplicaStatus(servers.get(listedNodeId), 0).role())
@@ -400,7 +422,7 @@ class LostWritesTest {
   }
 
   /** Node 0 remembers the run that node 1 has lost, so node 1 quarantines its files. */
-  private void forceTwiceWithPausedWitness(long firstUnixSeconds, long secondUnixSeconds) {
+  private void forceTwiceWithPausedObserver(long firstUnixSeconds, long secondUnixSeconds) {
     createTwoHistories(firstUnixSeconds, secondUnixSeconds, server -> server.getProcess().pause());
     nodes.scheduler.runFor(SECOND);
     nodes.cluster.forgetCommittedLogs();
@@ -465,6 +487,7 @@ class LostWritesTest {
       SimulatedDisk.Image image = imagesByTerm.get(forceAndWrite(servers.subList(1, 3), images));
       if (image != null) {
         nodes.writeIncrements(0, laterWriteCount);
+        returning.rebootMachine();
         returning.getDisk().restoreImage(image, /* isInPlace= */ true);
         startWithOwnHistory(returning);
 
@@ -510,6 +533,7 @@ class LostWritesTest {
   private long forceAndWrite(List<SimulatedServer> majority, List<SimulatedDisk.Image> images) {
     nodes.cluster.forgetCommittedLogs();
     for (SimulatedServer server : majority) {
+      server.rebootMachine();
       server.getDisk().restoreImage(images.get(servers.indexOf(server)), /* isInPlace= */ true);
       server.endOutage();
     }
@@ -593,6 +617,7 @@ class LostWritesTest {
 
   private void restoreAllDisks(List<SimulatedDisk.Image> images) {
     servers.forEach(server -> server.startOutage(false));
+    servers.forEach(SimulatedServer::rebootMachine);
     for (int index = 0; index < servers.size(); index++) {
       servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
     }

@@ -186,8 +186,9 @@ class NodeRecoveryTest {
     for (int count = 0; count < 10; count++) {
       nodes.awaitResult(client.increment(0));
     }
-    // No witness survives, so only the client can expose the rollback.
+    // No peer's memory and no host marker survives, so only the client can expose the rollback.
     servers.forEach(server -> server.startOutage(false));
+    servers.forEach(SimulatedServer::rebootMachine);
     for (int index = 0; index < servers.size(); index++) {
       servers.get(index).getDisk().restoreImage(images.get(index), /* isInPlace= */ true);
     }
@@ -199,28 +200,29 @@ class NodeRecoveryTest {
   }
 
   @Test
-  void witnessThatAnswersLateStillExposesARollback() {
+  void observerThatAnswersLateStillExposesARollback() {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
-    SimulatedServer witness = nodes.getLeader(0);
-    SimulatedServer rolledBack = nodes.getPeers(witness).get(0);
-    SimulatedServer third = nodes.getPeers(witness).get(1);
+    SimulatedServer observer = nodes.getLeader(0);
+    SimulatedServer rolledBack = nodes.getPeers(observer).get(0);
+    SimulatedServer third = nodes.getPeers(observer).get(1);
     long incarnation = nodes.getStatus(rolledBack).incarnation();
     third.startOutage(false);
     nodes.scheduler.runFor(SECOND);
     SimulatedDisk.Image image = rolledBack.getDisk().captureImage();
     nodes.awaitResult(nodes.connectClient().increment(0));
     rolledBack.startOutage(false);
+    rolledBack.rebootMachine();
     rolledBack.recordDamage();
     rolledBack.getDisk().restoreImage(image, /* isInPlace= */ true);
     third.endOutage();
     nodes.scheduler.runFor(5 * SECOND);
     // The third server would relay across a single cut link.
-    Runnable reconnectWitness = nodes.separate(witness.getHost(), List.of(rolledBack, third));
+    Runnable reconnectObserver = nodes.separate(observer.getHost(), List.of(rolledBack, third));
     rolledBack.endOutage();
     nodes.scheduler.runFor(5 * SECOND);
     assertThat(nodes.getStatus(rolledBack).incarnation()).isEqualTo(incarnation);
 
-    reconnectWitness.run();
+    reconnectObserver.run();
     nodes.scheduler.runFor(5 * SECOND);
     nodes.cluster.compareReplicas(nodes.awaitHealthy());
     assertThat(nodes.getStatus(rolledBack).incarnation()).isNotEqualTo(incarnation);

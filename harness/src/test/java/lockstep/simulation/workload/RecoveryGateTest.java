@@ -132,7 +132,7 @@ class RecoveryGateTest {
 
   @ParameterizedTest
   @EnumSource(Exclusion.class)
-  void peerDoesNotVouchIfTheHolderReturnedWhileThePeerWasAway(Exclusion exclusion) {
+  void rollbackIsDetectedIfTheHolderReturnedWhileThePeerWasAway(Exclusion exclusion) {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     Runnable reconnectHolder =
@@ -149,7 +149,7 @@ class RecoveryGateTest {
   /** A loaded machine can take seconds to end a process, or to schedule the peer. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void runningPeerVouchesForAnExitThatItSeesLate(int pausedNodeId) {
+  void restartResumesIfThePeerSeesTheExitLate(int pausedNodeId) {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     nodes.scheduler.runFor(SECOND);
@@ -248,21 +248,26 @@ class RecoveryGateTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void runningPeerVouchesForRestartsWhileAVoterIsDead(boolean isPowerLoss) {
+  void restartsResumeWhileAVoterIsDead(boolean isReboot) {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     Client client = nodes.connectClient();
-    servers.get(2).startOutage(isPowerLoss);
+    servers.get(2).startOutage(isReboot);
     for (int count = 1; count <= 6; count++) {
       nodes.scheduler.runFor(SECOND);
-      servers.get(count % 2).startOutage(isPowerLoss);
+      if (isReboot) {
+        servers.get(count % 2).startCleanOutage();
+        servers.get(count % 2).rebootMachine();
+      } else {
+        servers.get(count % 2).startOutage(false);
+      }
       servers.get(count % 2).endOutage();
       assertThat(nodes.awaitResult(client.increment(0))).isEqualTo(count);
     }
   }
 
   @Test
-  void runningPeerVouchesForOneOfTwoProcessesThatCrashTogether() {
+  void oneOfTwoProcessesThatCrashTogetherResumes() {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     nodes.scheduler.runFor(SECOND);
     List<SimulatedServer> crashed = nodes.cluster.getServers().subList(0, 2);
@@ -273,7 +278,7 @@ class RecoveryGateTest {
   }
 
   @Test
-  void replicaJoinsAWorkingMajorityOfFiveWithoutAWitness() {
+  void replicaJoinsAWorkingMajorityOfFiveWithoutAProof() {
     ScriptedNodes nodes = new ScriptedNodes(5, 1);
     List<SimulatedServer> servers = nodes.cluster.getServers();
     nodes.scheduler.runFor(SECOND);

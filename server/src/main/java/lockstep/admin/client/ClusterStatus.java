@@ -152,8 +152,8 @@ public record ClusterStatus(
   }
 
   /**
-   * Returns whether every replica is a caught-up voter whose disk works and for which the peers can
-   * vouch, and no key is stuck.
+   * Returns whether every replica is a caught-up voter whose disk works and is known to be current,
+   * and no key is stuck.
    */
   public boolean isHealthy() {
     return shards.stream().allMatch(Shard::isHealthy)
@@ -162,7 +162,7 @@ public record ClusterStatus(
             .filter(Objects::nonNull)
             .allMatch(
                 health ->
-                    health.isWitnessed() && !health.isDegraded() && health.stuckKeys().isEmpty());
+                    health.isVerified() && !health.isDegraded() && health.stuckKeys().isEmpty());
   }
 
   /** Returns whether no node is so short of disk or heap that its shards refuse writes. */

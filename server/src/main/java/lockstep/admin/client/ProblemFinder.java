@@ -85,7 +85,8 @@ final class ProblemFinder {
               true,
               "%d shards wait for nodes %s, which may have writes that the restarted replicas lack."
                   .formatted(awaitedNodes.size(), mergeIds(awaitedNodes)),
-              "Start those servers. If they will never return, accept that risk with:",
+              describeMissingProofs()
+                  + "Start those servers. If they will never return, accept that risk with:",
               forceCommand + " --accept-data-loss"));
     }
     if (electingCount > 0) {
@@ -96,6 +97,19 @@ final class ProblemFinder {
               "If this lasts, check the network between the servers, and their logs.",
               null));
     }
+  }
+
+  private String describeMissingProofs() {
+    StringBuilder text = new StringBuilder();
+    for (NodeStatus node : status.nodeStatuses().values()) {
+      if (node.health() != null
+          && node.replicas().stream().anyMatch(replica -> !replica.awaitedNodeIds().isEmpty())) {
+        text.append(
+            "Node %d cannot prove that its disk is current: %s. "
+                .formatted(node.nodeId(), node.health().missingProofReason()));
+      }
+    }
+    return text.toString();
   }
 
   private void checkNode(NodeDescriptor node) {

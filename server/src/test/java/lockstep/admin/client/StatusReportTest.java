@@ -118,6 +118,7 @@ class StatusReportTest {
         new NodeHealth(
             isDegraded,
             true,
+            "",
             NODE_IDS,
             isDegraded ? NODE_IDS : List.of(),
             isDegraded ? NODE_IDS : List.of(),

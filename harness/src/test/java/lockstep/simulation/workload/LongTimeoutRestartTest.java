@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart with a long failure timeout, while the third server is down. */
-class StartDelayTest {
+class LongTimeoutRestartTest {
   private static final long FAILURE_TIMEOUT = 5 * SECOND;
 
   private final ScriptedNodes nodes =
@@ -32,7 +32,7 @@ class StartDelayTest {
               Duration.ofNanos(FAILURE_TIMEOUT)));
   private final SimulatedServer restarted = nodes.getLeader(0);
   private final SimulatedServer holder = nodes.getPeers(restarted).get(0);
-  private final SimulatedServer witness = nodes.getPeers(restarted).get(1);
+  private final SimulatedServer observer = nodes.getPeers(restarted).get(1);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 6, 7, 8, 9, 30})
@@ -51,12 +51,12 @@ class StartDelayTest {
   }
 
   @Test
-  void witnessThatMissedTheShortestBootWithAWriteDoesNotVouch() {
+  void rollbackOfAShortBootThatThePeerMissedWaits() {
     nodes.scheduler.runFor(FAILURE_TIMEOUT);
     restarted.startOutage(false);
     SimulatedDisk.Image image = restarted.getDisk().captureImage();
     nodes.scheduler.runFor(FAILURE_TIMEOUT);
-    Runnable reconnect = nodes.separate(witness.getHost(), List.of(restarted, holder));
+    Runnable reconnect = nodes.separate(observer.getHost(), List.of(restarted, holder));
     restarted.endOutage();
     nodes.scheduler.runFor(5 * FAILURE_TIMEOUT);
     nodes.writeIncrements(0, 1);

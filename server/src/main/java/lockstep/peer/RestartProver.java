@@ -1,0 +1,163 @@
+package lockstep.peer;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import lockstep.peer.ControlMessage.HostClaim;
+import lockstep.storage.ProofStore;
+import lockstep.storage.RestartProof;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks this node's {@link RestartProof} with its peers, and theirs for them. A peer counts as
+ * alive only once it stores this node's host id, which changes by compare-and-set. Any id there
+ * that the proof does not name may belong to a run that the disk lacks, so it voids the proof.
+ * RestartProofModel checks these rules. Runs on the control loop, unless noted.
+ */
+public final class RestartProver {
+  private interface StoreAction {
+    void run() throws IOException;
+  }
+
+  private final ProofStore store;
+  private final Set<Integer> registeredPeerIds = new TreeSet<>();
+
+  /** The ids that peers have answered instead of this node's. */
+  private final Map<Integer, Long> otherIdsByPeer = new HashMap<>();
+
+  /** The shards in which this boot has been verified, with all that this took on the disk. */
+  private final Set<Integer> verifiedShards = new TreeSet<>();
+
+  private final boolean hasInheritedShards;
+  private volatile boolean isVerified;
+  private volatile @Nullable Integer voidingPeerId;
+
+  public RestartProver(ProofStore store) {
+    this.store = store;
+    hasInheritedShards = !store.getProof().shards().isEmpty();
+  }
+
+  /**
+   * Returns whether the disk has all that it promised in {@code shard}, provided that a majority of
+   * the shard is alive. Call it after testing that. Thread-safe.
+   */
+  public boolean isProven(int shard) {
+    RestartProof proof = store.getProof();
+    return proof.requiredHolderCount() == 0 && proof.shards().contains(shard);
+  }
+
+  /** Returns whether the proof for the next boot lists all replicas of this start. Thread-safe. */
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Explains why a replica of this node waits although it has a majority. Thread-safe. */
+  public String describeMissingProof() {
+    RestartProof proof = store.getProof();
+    String markerFailure = store.getMarkerFailure();
+    if (!hasInheritedShards) {
+      return markerFailure != null
+          ? "it can keep no host marker (" + markerFailure + "), and has no stop token"
+          : "it has neither a host marker nor a stop token that lists a shard, as after a power loss or an upgrade";
+    } else if (voidingPeerId != null) {
+      return "node " + voidingPeerId + " did not know its host id";
+    } else if (proof.requiredHolderCount() > 0) {
+      return "%d of nodes %s, which ran when it stopped, must answer"
+          .formatted(proof.requiredHolderCount(), proof.holderIds());
+    }
+    return "it was already waiting when it stopped, or too few of the replicas that it knows are verified";
+  }
+
+  /**
+   * Adds {@code shards} to the proof.
+   *
+   * @param isComplete whether no other replica of this node is unverified
+   */
+  public void addVerifiedShards(Collection<Integer> shards, boolean isComplete) {
+    verifiedShards.addAll(shards);
+    RestartProof proof = store.getProof();
+    if (isComplete || proof.requiredHolderCount() == 0) {
+      Set<Integer> listedShards = new TreeSet<>(verifiedShards);
+      if (!isComplete) {
+        listedShards.addAll(proof.shards());
+      }
+      saveShards(listedShards);
+    }
+    isVerified |= isComplete;
+  }
+
+  /** Returns the compare-and-set for the next ping of {@code peerId}. */
+  HostClaim createClaim(int peerId) {
+    RestartProof proof = store.getProof();
+    return new HostClaim(
+        otherIdsByPeer.getOrDefault(peerId, proof.previousHostId()), proof.hostId());
+  }
+
+  /** Executes the compare-and-set of {@code peer}, and returns the id that it then has. */
+  long handleClaim(PeerHello.Boot peer, HostClaim claim) {
+    long storedId = store.getPeerHostId(peer.nodeId(), peer.incarnation());
+    if (storedId != claim.expectedHostId() || storedId == claim.hostId()) {
+      return storedId;
+    }
+    runStoreAction(() -> store.savePeerHostId(peer.nodeId(), peer.incarnation(), claim.hostId()));
+    return claim.hostId();
+  }
+
+  /** Returns whether {@code storedId} is this node's. If not, the next claim replaces it. */
+  boolean handleStoredId(int peerId, long storedId) {
+    RestartProof proof = store.getProof();
+    if (storedId != proof.hostId()) {
+      voidProof(peerId);
+      otherIdsByPeer.put(peerId, storedId);
+      return false;
+    }
+    otherIdsByPeer.remove(peerId);
+    registeredPeerIds.add(peerId);
+    if (proof.requiredHolderCount() > 0
+        && proof.holderIds().stream().filter(registeredPeerIds::contains).count()
+            >= proof.requiredHolderCount()) {
+      saveShards(proof.shards());
+    }
+    return true;
+  }
+
+  private void voidProof(int peerId) {
+    if (voidingPeerId == null && hasInheritedShards && !isVerified) {
+      voidingPeerId = peerId;
+      // They come from the same marker, so a run on another host may have replaced them.
+      runStoreAction(store::deletePeerHostIds);
+      saveShards(verifiedShards);
+    }
+  }
+
+  /**
+   * Lets the next boot prove itself on another host, or after a reboot. Call it last.
+   *
+   * @param holderIds peers that are alive
+   */
+  public void saveStopToken(List<Integer> holderIds, int replicaCount) throws IOException {
+    // Of this many, one has a sound disk if this node's is among the damaged minority.
+    int minHolderCount = Math.max(1, (replicaCount - 1) / 2);
+    if (holderIds.size() >= minHolderCount && store.getProof().requiredHolderCount() == 0) {
+      store.saveStopToken(holderIds, minHolderCount);
+    }
+  }
+
+  private void saveShards(Collection<Integer> shards) {
+    runStoreAction(() -> store.saveProof(store.getProof().withShards(List.copyOf(shards))));
+  }
+
+  /** An outdated marker could prove a rolled-back disk, so a failure halts the node. */
+  private static void runStoreAction(StoreAction action) {
+    try {
+      action.run();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot replace or delete the host marker", failure);
+    }
+  }
+}

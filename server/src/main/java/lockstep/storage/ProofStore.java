@@ -1,0 +1,196 @@
+package lockstep.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries a {@link RestartProof} from one boot to the next: in the host marker, and after a clean
+ * stop also in a stop token in the data directory. Used by one thread at a time.
+ */
+public final class ProofStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProofStore.class);
+  private static final Codec<Marker> MARKER_CODEC = Codec.of(Marker.class);
+
+  /** The boot that wrote a marker or a token. */
+  record Writer(long incarnation, long bootCounter, long bootId) {}
+
+  record PeerHost(int nodeId, long incarnation, long hostId) {}
+
+  record Marker(Writer writer, RestartProof proof, List<PeerHost> peerHosts) {}
+
+  record StopToken(
+      Writer writer,
+      long syncedPosition,
+      long hostId,
+      List<Integer> shards,
+      List<Integer> holderIds) {}
+
+  private final NodeStorage storage;
+  private final MarkerStore markers;
+  private final AtomicFile<StopToken> tokenFile;
+  private final Writer writer;
+
+  /** The host id of this boot if it has no marker, and that of the boot after a clean stop. */
+  private final long initialHostId;
+
+  private final long nextHostId;
+
+  /** Never on the disk, whose rollback could restore an id that a peer has replaced. */
+  private final List<PeerHost> peerHosts = new ArrayList<>();
+
+  private volatile RestartProof proof;
+
+  private ProofStore(NodeStorage storage, Disk disk, MarkerStore markers, RandomGenerator random) {
+    this.storage = storage;
+    this.markers = markers;
+    tokenFile = new AtomicFile<>(disk, FileNames.STOP_TOKEN, Codec.of(StopToken.class));
+    writer = new Writer(storage.getIncarnation(), storage.getBootCounter(), storage.getBootId());
+    initialHostId = random.nextLong(1, Long.MAX_VALUE);
+    nextHostId = random.nextLong(1, Long.MAX_VALUE);
+    proof = new RestartProof(initialHostId, initialHostId, List.of(), List.of(), 0);
+  }
+
+  /**
+   * Reads the proof of an earlier boot, if any, and writes the marker of this one.
+   *
+   * @throws DamagedStorageException if the marker or the token shows that the disk was rolled back
+   */
+  public static ProofStore open(
+      NodeStorage storage, Disk disk, MarkerStore markers, RandomGenerator random)
+      throws IOException {
+    ProofStore store = new ProofStore(storage, disk, markers, random);
+    MarkerStore.Content content = markers.open(storage.getIncarnation());
+    boolean isAdopted = disk.listFiles().contains(FileNames.ADOPTED);
+    if (!isAdopted) {
+      store.loadProof(content);
+    }
+    markers.setPosition(storage.getWal().getSyncedPosition());
+    store.writeMarker();
+    if (isAdopted) {
+      disk.deleteFile(FileNames.ADOPTED);
+      disk.syncDirectory();
+    }
+    return store;
+  }
+
+  private void loadProof(MarkerStore.@Nullable Content content) throws IOException {
+    if (content != null) {
+      Marker marker = MARKER_CODEC.decode(content.state());
+      if (checkHistory("host marker", marker.writer(), content.syncedPosition())) {
+        proof = marker.proof();
+        if (isPreviousBoot(marker.writer())) {
+          peerHosts.addAll(marker.peerHosts());
+          return;
+        }
+      }
+    }
+    StopToken token = readToken();
+    if (token != null
+        && checkHistory("stop token", token.writer(), token.syncedPosition())
+        && isPreviousBoot(token.writer())) {
+      // Each copy of the token proposes another id, so only one can replace it at every holder.
+      proof =
+          new RestartProof(
+              initialHostId,
+              token.hostId(),
+              token.shards(),
+              token.holderIds(),
+              token.holderIds().size());
+    }
+  }
+
+  private @Nullable StopToken readToken() throws IOException {
+    try {
+      return tokenFile.exists() ? tokenFile.read().value() : null;
+    } catch (DamagedStorageException damage) {
+      LOGGER.warn("Ignoring the stop token: {}", damage.getMessage());
+      return null;
+    }
+  }
+
+  /** Returns whether the disk is known to continue {@code earlier}, and throws if it is behind. */
+  private boolean checkHistory(String source, Writer earlier, long syncedPosition)
+      throws DamagedStorageException {
+    if (earlier.incarnation() != writer.incarnation()) {
+      return false;
+    }
+    if (storage.isBehind(earlier.bootCounter(), earlier.bootId(), syncedPosition)) {
+      throw new DamagedStorageException(
+          "its %s has boot %d and log position %d, which it no longer has"
+              .formatted(source, earlier.bootCounter(), syncedPosition));
+    }
+    return writer.bootCounter() - earlier.bootCounter() < NodeMetadata.MAX_BOOT_COUNT;
+  }
+
+  private boolean isPreviousBoot(Writer earlier) {
+    return earlier.bootCounter() == writer.bootCounter() - 1;
+  }
+
+  /** Thread-safe. */
+  public RestartProof getProof() {
+    return proof;
+  }
+
+  public void saveProof(RestartProof next) throws IOException {
+    if (!next.equals(proof)) {
+      proof = next;
+      writeMarker();
+    }
+  }
+
+  /** Returns the host id that a peer has registered, or 0 if it is unknown. */
+  public long getPeerHostId(int nodeId, long incarnation) {
+    return peerHosts.stream()
+        .filter(peer -> peer.nodeId() == nodeId && peer.incarnation() == incarnation)
+        .mapToLong(PeerHost::hostId)
+        .findFirst()
+        .orElse(0);
+  }
+
+  public void savePeerHostId(int nodeId, long incarnation, long hostId) throws IOException {
+    peerHosts.removeIf(peer -> peer.nodeId() == nodeId && peer.incarnation() == incarnation);
+    peerHosts.add(0, new PeerHost(nodeId, incarnation, hostId));
+    peerHosts.removeAll(
+        peerHosts.stream()
+            .filter(peer -> peer.nodeId() == nodeId)
+            .skip(MarkerStore.MAX_INCARNATION_COUNT)
+            .toList());
+    writeMarker();
+  }
+
+  public void deletePeerHostIds() throws IOException {
+    peerHosts.clear();
+    writeMarker();
+  }
+
+  /** Returns why this boot leaves no marker, or null. Thread-safe. */
+  public @Nullable String getMarkerFailure() {
+    return markers.getFailure();
+  }
+
+  /**
+   * Retires the host id into a stop token. The node must send nothing afterwards.
+   *
+   * @param requiredHolderCount how many of {@code holderIds} the marker needs from now on, so that
+   *     the token and the marker cannot both be used
+   */
+  public void saveStopToken(List<Integer> holderIds, int requiredHolderCount) throws IOException {
+    long position = storage.getWal().getSyncedPosition();
+    StopToken token = new StopToken(writer, position, proof.hostId(), proof.shards(), holderIds);
+    saveProof(
+        new RestartProof(
+            nextHostId, proof.hostId(), proof.shards(), holderIds, requiredHolderCount));
+    tokenFile.write(token);
+  }
+
+  private void writeMarker() throws IOException {
+
+    markers.write(MARKER_CODEC.encode(new Marker(writer, proof, peerHosts)));
+  }
+}
