@@ -13,8 +13,8 @@
   (:import [clojure.lang Var]
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
-           [lockstep.client.channel CallerContext ChannelConsumer ConsumerOptions DeliveryHandler
-            FailureListener RemoteChannel TakenDeliveries]
+           [lockstep.client.channel ChannelConsumer ConsumerOptions Delivery DeliveryHandler
+            FailureListener HandlerRun RemoteChannel]
            [lockstep.handle ChannelHandle PutOptions Store]
            [lockstep.protocol ChannelStatistics ObjectName]))
 
@@ -73,10 +73,13 @@
   (open-channel client name (cons 'promise arguments)))
 
 (defn ack!
-  "Finishes the delivery of value that this client holds: the one taken as this very object, else an
-  equal one of the calling handler or thread, else the oldest equal one. Inside ls/dosync it is part
-  of the transaction. Returns nil. Throws :lockstep/delivery-revoked if the client no longer holds
-  the value."
+  "Finishes the delivery that value identifies. Inside ls/dosync it is part of the transaction.
+  Returns nil.
+
+  value is the very object that was taken, or a Delivery from deliveries. On the thread of a consume
+  handler it can also be equal to that handler's value, until that is settled. Anything else, such
+  as a copy or a keyword from a plain take, throws :lockstep/function-rejected. A delivery that is
+  no longer held throws :lockstep/delivery-revoked."
   [^ChannelHandle channel value]
   (check-channel channel)
   (.acknowledge channel value))
@@ -90,7 +93,7 @@
 (defn nack!
   "Gives back the delivery that ack! would finish, and raises its delivery count. The value returns
   to its position in the channel. Not available inside ls/dosync. In a handler's last attempt of
-  :max-attempts, the value goes to :dead-letter, or is discarded if there is none.
+  :max-attempts, the value goes to :dead-letter.
 
   With the option :delay-ms, no taker gets the value for at least that long, while later values are
   delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days."
@@ -174,17 +177,24 @@
   (check-channel channel)
   (.withAutoAck channel))
 
+(defn deliveries
+  "Returns a port for the same channel whose takes yield a Delivery, and whose consume handler gets
+  one. deref gives its value. ack!, nack! and held? accept it on any thread and inside ls/dosync,
+  also for a value without an identity of its own, such as a keyword or a boolean. A stored copy of
+  the port yields plain values."
+  [^RemoteChannel channel]
+  (check-channel channel)
+  (.withDeliveries channel))
+
 (defn- wrap-handler
-  "Returns a DeliveryHandler that calls f on the value, with the caller's dynamic bindings."
+  "Returns a DeliveryHandler that calls f on the Delivery, with the caller's dynamic bindings."
   ^DeliveryHandler [f]
   (let [frame (Var/cloneThreadBindingFrame)]
     (reify DeliveryHandler
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
-        (let [result (with-bindings* {CallerContext/CONVEYED_DELIVERY delivery
-                                      CallerContext/TAKEN_DELIVERIES TakenDeliveries/EMPTY}
-                       f (.getValue delivery))]
-          (handler-results/await-result delivery result))))))
+        (let [run (HandlerRun/findCurrent)]
+          (handler-results/await-result delivery run (with-bindings* {HandlerRun/CONVEYED_RUN run} f delivery)))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
   (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)
@@ -192,7 +202,7 @@
     (.withDeadLetterChannel options channel)
     (.withDeadLetterHandler
      options
-     (wrap-handler #(when-not (a/>!! channel %)
+     (wrap-handler #(when-not (a/>!! channel @%)
                       (throw (IllegalStateException. "the dead-letter channel is closed")))))))
 
 (defn- set-failure-listener [^ConsumerOptions options f]
@@ -220,17 +230,17 @@
 (defn consume
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
   handler returns, unless handler did so. If handler throws, the value is given back with a delay
-  that doubles with each attempt, as by nack!. A handler that returns a future, a
-  CompletionStage, or the channel of a go block or a thread that it has started, ends when that does.
+  that doubles with each attempt, as by nack!. A handler that returns a future, a promise or a
+  CompletionStage ends when that does. One that returns a channel, as of a go block, has failed.
 
-  Returns a Closeable. Closing stops taking and waits for the running handlers. The consumer also
-  ends when the channel is closed and drained.
+  Returns a Closeable. Closing stops taking and waits for the running handlers, for at most the
+  client's timeout. The consumer also ends when the channel is closed and drained.
 
   Options:
     :concurrency     values handled at once (default 1)
     :prefetch        further values held, ready for a free handler (default 0)
-    :max-attempts    attempts after which a failing value goes to :dead-letter, or is discarded
-                     if there is none (default unlimited, or 5 with :dead-letter)
+    :max-attempts    attempts after which a failing value goes to :dead-letter, which it requires
+                     (default unlimited, or 5 with :dead-letter)
     :dead-letter     a channel; the move to a channel of the same client is atomic. While it is
                      full, such values stay in channel, and the others are handled. get-failure
                      tells why a value is there
@@ -246,5 +256,5 @@
   (check-argument (ifn? handler) "a function as the handler" handler)
   (let [given (into {} (remove (comp nil? val)) options)]
     (.consume channel
-              (wrap-handler handler)
+              (wrap-handler #(handler (.toPortValue ^Delivery %)))
               (reduce-kv set-option ConsumerOptions/DEFAULTS given))))

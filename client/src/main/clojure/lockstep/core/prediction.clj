@@ -141,17 +141,11 @@
     (list* head (with-meta walked-bindings (meta bindings))
            (walk-forms (cond-> body-scope conditional? (assoc :conditional? true)) body))))
 
-(defn- record-channel-use! [scope [head channel value]]
-  (when-let [channel-predictor (find-predictor scope channel)]
-    (case (resolve-name scope head)
-      (lockstep.async/ack! lockstep.async/held?)
-      (when-let [value-predictor (find-predictor scope value)]
-        (record-finding! scope :acks [channel-predictor value-predictor]))
-
-      ;; A reservation waits while the channel is full, so only a certain put is predicted.
-      lockstep.async/put! (when-not (:conditional? scope)
-                            (record-finding! scope :puts channel-predictor))
-      nil)))
+(defn- record-put!
+  "A reservation waits while the channel is full, so only a certain put is predicted."
+  [scope [head channel]]
+  (when (and (= 'lockstep.async/put! (resolve-name scope head)) (not (:conditional? scope)))
+    (some->> (find-predictor scope channel) (record-finding! scope :puts))))
 
 (defn- walk-list [scope [head & arguments :as form]]
   (let [head-name (if (special-symbol? head) head (resolve-name scope head))
@@ -170,7 +164,7 @@
       (if (or (keyword? head)
               (local? scope head)
               (when-let [v (resolve-var scope head)] (not (:macro (meta v)))))
-        (do (record-channel-use! scope form)
+        (do (record-put! scope form)
             (list* head (walk-forms scope arguments)))
         form))))
 
@@ -234,7 +228,7 @@
                                  (frequencies (:roots (walk-body environment body {})))
                                  :when (= selection-count (use-counts root))]
                              [root (gensym root)]))
-        {:keys [body hoisted acks puts] key-predictors :keys} (walk-body environment body hoistable)]
+        {:keys [body hoisted puts] key-predictors :keys} (walk-body environment body hoistable)]
     `(let [~@(mapcat (fn [{:keys [handle predictor]}]
                        [handle `(Prediction/filterReference ~predictor)])
                      hoisted)
@@ -242,7 +236,6 @@
                        [(hoistable root) `(when-not (and ~@(map :handle selections)) ~root)])
                      (group-by :root hoisted))]
        (~runner (fn [] ~@body)
-                ~(when (or key-predictors puts acks)
+                ~(when (or key-predictors puts)
                    `(Prediction. ~(vec (distinct key-predictors))
-                                 ~(vec (distinct puts))
-                                 ~(into [] cat (distinct acks))))))))
+                                 ~(vec (distinct puts))))))))

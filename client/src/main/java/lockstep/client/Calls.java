@@ -20,6 +20,7 @@ import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.Result;
 import lockstep.sandbox.SandboxedComparator;
+import lockstep.value.Handle;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +178,26 @@ final class Calls {
       store = channel.getStore();
     }
     return store instanceof LockstepClient client ? client : null;
+  }
+
+  /**
+   * Returns the client of the first channel that {@code call} reaches, or else its first client.
+   */
+  static @Nullable LockstepClient selectClient(CapturedCall call) {
+    for (Handle handle : call.handles()) {
+      if (handle instanceof RemoteChannel) {
+        return findClient(handle);
+      }
+    }
+    for (List<?> candidates : List.of(call.handles(), call.unlistedHandles(), call.stores())) {
+      for (Object candidate : candidates) {
+        LockstepClient client = findClient(candidate);
+        if (client != null) {
+          return client;
+        }
+      }
+    }
+    return null;
   }
 
   /** Refuses a call whose handles, which travel as names, would resolve in the wrong cluster. */

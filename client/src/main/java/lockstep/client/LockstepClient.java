@@ -13,15 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import lockstep.client.channel.Channels;
-import lockstep.client.channel.HeldDeliveries;
+import lockstep.client.channel.HandlerContext;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.SharedEventLoops;
+import lockstep.client.runtime.Waits;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ClusterStore;
@@ -62,6 +64,9 @@ import org.jspecify.annotations.Nullable;
  * Operations throw {@link LockstepException}, or what the application's function threw.
  */
 public final class LockstepClient implements ClusterStore, Closeable {
+  /** Ends a close whose I/O thread is blocked, as by an uncaught exception handler that exits. */
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final List<Address> servers;
   private final NettyEventLoop loop;
   private final ClientRuntime runtime;
@@ -217,7 +222,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     }
     try {
       channels.close();
-      runtime.getCore().close().join();
+      Waits.awaitUninterruptibly(runtime.getCore().close(), CLOSE_TIMEOUT_NANOS);
     } finally {
       SharedEventLoops.release(loop);
     }
@@ -318,7 +323,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     LocalTransaction.checkClusterAccess(target);
     return runtime.read(
         target,
-        shouldFailFast(HeldDeliveries.isHandlingUnsettledValue()),
+        shouldFailFast(HandlerContext.isHandlingHeldValue()),
         object -> decoder.apply(Handles.requireObject(target, object)));
   }
 
@@ -331,7 +336,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     if (procedure.requiresDosync()) {
       throw Transactions.createNoTransactionException(target);
     }
-    boolean failsFast = shouldFailFast(isBlocking && HeldDeliveries.isHandlingUnsettledValue());
+    boolean failsFast = shouldFailFast(isBlocking && HandlerContext.isHandlingHeldValue());
     ObjectCall call = new ObjectCall(this, procedure, target, arguments, isBlocking, failsFast);
     callSequences.submitCall(target.getName(), call, isBlocking);
     return call.pending;

@@ -6,7 +6,7 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Function;
-import lockstep.client.channel.HeldDeliveries;
+import lockstep.client.channel.HandlerContext;
 import lockstep.client.core.PageRequest;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
@@ -87,7 +87,7 @@ final class ScanIterator<T> implements Iterator<T> {
   private void sendRequests() {
     while (pendingPages.size() < MAX_PENDING_PAGES && !unsentRequests.isEmpty()) {
       PageRequest request = unsentRequests.removeFirst();
-      boolean failsFast = client.shouldFailFast(HeldDeliveries.isHandlingUnsettledValue());
+      boolean failsFast = client.shouldFailFast(HandlerContext.isHandlingHeldValue());
       pendingPages.add(
           new PendingPage(request, client.getRuntime().readPage(request, failsFast, subject)));
     }

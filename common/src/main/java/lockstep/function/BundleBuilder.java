@@ -70,7 +70,7 @@ final class BundleBuilder implements Reachability.Listener {
   private final Map<Var, Object> roots = new LinkedHashMap<>();
   private final List<BooleanSupplier> assumptions = new ArrayList<>();
   private final List<Var> dynamicVars = new ArrayList<>();
-  private final List<Object> deliveredValues = new ArrayList<>();
+  private final List<Object> markedValues = new ArrayList<>();
   private final List<Handle> handles = new ArrayList<>();
   private final List<Handle> unlistedHandles = new ArrayList<>();
   private final List<StoreMarker> stores = new ArrayList<>();
@@ -151,7 +151,7 @@ final class BundleBuilder implements Reachability.Listener {
         assumptions.toArray(new BooleanSupplier[0]),
         dynamicVars.toArray(new Var[0]),
         builtInVars.keySet().stream().anyMatch(ExtensionTables::isPrintingFunction),
-        deliveredValues,
+        markedValues,
         handles,
         unlistedHandles,
         stores,
@@ -328,8 +328,8 @@ final class BundleBuilder implements Reachability.Listener {
             }
 
             @Override
-            Object convertDeliveredValue(Object value) {
-              return value;
+            Integer addMarkedValue(Object value) {
+              return 0;
             }
 
             /** The encoding of the root has already recorded {@code value}. */
@@ -442,9 +442,9 @@ final class BundleBuilder implements Reachability.Listener {
     }
 
     @Override
-    Object convertDeliveredValue(Object value) {
-      deliveredValues.add(value);
-      return value;
+    Integer addMarkedValue(Object value) {
+      markedValues.add(value);
+      return markedValues.size() - 1;
     }
 
     @Override

@@ -4,7 +4,6 @@ import clojure.lang.APersistentMap;
 import clojure.lang.APersistentSet;
 import clojure.lang.APersistentVector;
 import clojure.lang.DynamicClassLoader;
-import clojure.lang.IPersistentCollection;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IPersistentVector;
 import clojure.lang.Keyword;
@@ -23,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import lockstep.handle.DeliveryHandle;
 import lockstep.protocol.Call;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
@@ -52,9 +52,6 @@ public final class CallEncoder {
 
   /** A captured collection with fewer elements always travels in the payload. */
   private static final int MIN_PROMOTED_ELEMENT_COUNT = 64;
-
-  /** A value of a call is compared with this many captured locals. */
-  private static final int MAX_SCANNED_CAPTURE_COUNT = 64;
 
   private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
   private static final CountDownLatch WARM_UP_END = new CountDownLatch(1);
@@ -334,14 +331,10 @@ public final class CallEncoder {
     cachedBundleBytes += bundle.bytes().length - (replaced == null ? 0 : replaced.bytes().length);
   }
 
-  private record MarkedValue(Object value) {}
-
   private final class PayloadWriter extends CaptureWriter {
-    private final List<Object> capturedValues = new ArrayList<>();
+
     boolean marksDeliveredValues;
     private final List<Object> markedValues = new ArrayList<>();
-    private @Nullable IdentityHashMap<Object, Integer> markedIndexes;
-    private final List<Object> payloadObjects = new ArrayList<>();
 
     /** The bundle of the call that this writer extends. */
     private @Nullable CapturedBundle earlierBundle;
@@ -466,8 +459,7 @@ public final class CallEncoder {
           unlistedHandles,
           stores,
           markedValues,
-          payloadObjects,
-          bundle == null ? List.of() : bundle.deliveredValues(),
+          bundle == null ? List.of() : bundle.markedValues(),
           settableVars,
           inclusion,
           new CallCode(roots, bundle, boundVars, hasSettings, namesPrintingFunction, references));
@@ -489,7 +481,7 @@ public final class CallEncoder {
       unlistedHandles.addAll(call.unlistedHandles());
       stores.addAll(call.stores());
       markedValues.addAll(call.markedValues());
-      payloadObjects.addAll(call.payloadObjects());
+
       return finishCall(true, classRequests.updateInclusion(call.requestedClasses()), call.call());
     }
 
@@ -501,54 +493,19 @@ public final class CallEncoder {
       return payload.toByteArray();
     }
 
-    /** A transaction's delivered values are usually locals of its body too. */
     @Override
-    void writeCallValue(@Nullable Object value) {
-      if (value instanceof IPersistentCollection) {
-        for (int index = 0;
-            index < Math.min(capturedValues.size(), MAX_SCANNED_CAPTURE_COUNT);
-            index++) {
-          if (capturedValues.get(index) == value) {
-            output.writeHeader(CodeTags.CAPTURED_VALUE, index);
-            return;
-          }
-        }
+    @Nullable Integer addMarkedValue(Object value) {
+      if (!marksDeliveredValues && !(value instanceof DeliveryHandle)) {
+        return null;
       }
-      writeValue(value);
-    }
-
-    @Override
-    Object convertDeliveredValue(Object value) {
-      return marksDeliveredValues ? new MarkedValue(value) : value;
-    }
-
-    @Override
-    void onSequenceElement(@Nullable Object value) {
-      if (marksDeliveredValues && value != null) {
-        payloadObjects.add(value);
-      }
-    }
-
-    private void writeMarkedValue(Object value) {
       areLargeCollectionsPlain &= !isInLargeCollection;
-      if (markedIndexes == null) {
-        markedIndexes = new IdentityHashMap<>(2);
-      }
-      Integer index = markedIndexes.get(value);
-      output.writeHeader(CodeTags.MARKED_VALUE, index == null ? 0 : index + 1);
-      if (index == null) {
-        writeUnconvertedValue(value);
-        markedIndexes.put(value, markedValues.size());
-        markedValues.add(value);
-      }
+      markedValues.add(value);
+      return markedValues.size() - 1;
     }
 
     @Override
     protected void writeComposite(Object value) {
-      if (value instanceof MarkedValue marked) {
-        writeMarkedValue(marked.value());
-        return;
-      }
+
       if (!isInInstance() || isInLargeCollection || !isLargeCollection(value)) {
         super.writeComposite(value);
         return;
@@ -614,11 +571,6 @@ public final class CallEncoder {
         verifiedVars.put(name, isPrinting);
       }
       namesPrintingFunction |= isPrinting;
-    }
-
-    @Override
-    void onCapturedValue(Object value) {
-      capturedValues.add(value);
     }
 
     /** Writes the bindings that the code of the call can see, and returns its bundle. */

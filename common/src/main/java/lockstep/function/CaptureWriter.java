@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import lockstep.handle.DeliveryHandle;
 import lockstep.value.CodeResolver;
 import lockstep.value.Handle;
 import lockstep.value.Refusals;
@@ -40,8 +41,6 @@ abstract class CaptureWriter extends FunctionWriter {
   final List<StoreMarker> stores = new ArrayList<>();
   boolean hasClojureRecord;
 
-  private boolean isInSequence;
-
   CaptureWriter(ValueOutput output, CodeResolver codeResolver) {
     super(output, codeResolver);
   }
@@ -51,30 +50,35 @@ abstract class CaptureWriter extends FunctionWriter {
 
   abstract void onBuiltInVar(Var var, Keyword name);
 
-  /** Receives one of the {@link DeliveredValues}, and returns what to write for it. */
-  abstract Object convertDeliveredValue(Object value);
-
-  /** Receives each occurrence of a value at any depth in a {@link Collection} or an array. */
-  void onSequenceElement(@Nullable Object value) {}
+  /**
+   * Receives a {@link DeliveryHandle} or one of the {@link DeliveredValues}. Returns its {@link
+   * MarkedValue#index}, or null if it needs no mark.
+   */
+  abstract @Nullable Integer addMarkedValue(Object value);
 
   @Override
   public final void writeValue(@Nullable Object value) {
-    boolean wasInSequence = isInSequence;
-    if (wasInSequence) {
-      onSequenceElement(value);
-    }
-    isInSequence = wasInSequence || value instanceof Collection || value instanceof Object[];
-    if (value == null || value instanceof Keyword || DeliveredValues.findOrigin(value) == null) {
+    boolean identifiesDelivery =
+        value != null
+            && !(value instanceof Keyword)
+            && (value instanceof DeliveryHandle || DeliveredValues.findLease(value) != null);
+    Integer markIndex = value != null && identifiesDelivery ? addMarkedValue(value) : null;
+    if (value != null && markIndex != null) {
+      super.writeValue(new MarkedValue(markIndex, value));
+    } else {
       super.writeValue(
           value instanceof PersistentHashMap map ? ClientVars.removeBindings(map) : value);
-    } else {
-      super.writeValue(convertDeliveredValue(value));
     }
-    isInSequence = wasInSequence;
   }
 
-  final void writeUnconvertedValue(Object value) {
-    super.writeValue(value);
+  private void writeMarkedValue(MarkedValue marked) {
+    if (marked.object() instanceof DeliveryHandle<?> delivery) {
+      output.writeHeader(CodeTags.MARKED_VALUE, 2L * marked.index() + 1);
+      writeValue(delivery.getValue());
+    } else {
+      output.writeHeader(CodeTags.MARKED_VALUE, 2L * marked.index());
+      super.writeValue(marked.object());
+    }
   }
 
   @Override
@@ -169,6 +173,10 @@ abstract class CaptureWriter extends FunctionWriter {
 
   @Override
   protected void writeComposite(Object value) {
+    if (value instanceof MarkedValue marked) {
+      writeMarkedValue(marked);
+      return;
+    }
     int start = handles.size();
     super.writeComposite(value);
     if (handles.size() - start > MAX_LISTED_HANDLES_PER_COLLECTION

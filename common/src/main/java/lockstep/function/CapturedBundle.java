@@ -29,7 +29,7 @@ record CapturedBundle(
     BooleanSupplier[] assumptions,
     Var[] dynamicVars,
     boolean namesPrintingFunction,
-    List<Object> deliveredValues,
+    List<Object> markedValues,
     List<Handle> handles,
     List<Handle> unlistedHandles,
     List<StoreMarker> stores,

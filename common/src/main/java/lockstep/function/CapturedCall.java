@@ -16,11 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param unlistedHandles one handle from each such collection
  * @param stores the clients that the call captures or reaches through Vars, and those of the
  *     handles in such collections
- * @param markedValues the {@link DeliveredValues} in the payload of a transaction, at any depth
- * @param payloadObjects each occurrence of an object within a collection or an array in the payload
- *     of a transaction
- * @param bundledDeliveredValues the {@link DeliveredValues} that the call reaches through Vars and
- *     static fields
+ * @param markedValues each occurrence of an object that identifies a delivery in the payload of a
+ *     transaction, at any depth
+ * @param bundledMarkedValues the same for the Vars, static fields and collections in the bundle
  * @param settableVars as in {@link DecodedCall}
  * @param requestedClasses see {@link CallEncoder#acceptClassRequest}
  */
@@ -31,8 +29,7 @@ public record CapturedCall(
     List<Handle> unlistedHandles,
     List<StoreMarker> stores,
     List<Object> markedValues,
-    List<Object> payloadObjects,
-    List<Object> bundledDeliveredValues,
+    List<Object> bundledMarkedValues,
     List<Var> settableVars,
     ClassRequests.Inclusion requestedClasses,
     CallCode code) {}

@@ -26,13 +26,10 @@ final class CodeTags {
   static final int MEMOIZED_FUNCTION = DEFINITION + 15;
 
   /**
-   * One of the {@link DeliveredValues}, in a transaction: 0 and then the value, or 1 plus the index
-   * of a marked value that is already complete.
+   * An object that identifies a delivery: twice its {@link MarkedValue#index}, plus 1 for a {@link
+   * lockstep.handle.DeliveryHandle}, and then the delivered value.
    */
   static final int MARKED_VALUE = DEFINITION - 3;
-
-  /** A value of a call that is also the captured local with this index. */
-  static final int CAPTURED_VALUE = DEFINITION - 1;
 
   static final int SUBSTITUTE = DEFINITION - 2;
 

@@ -29,6 +29,7 @@ final class DataLinker {
   final DeferredTables deferredTables = new DeferredTables();
   final List<Runnable> deferredActions = new ArrayList<>();
   final List<Object> mutableValues = new ArrayList<>();
+  final List<MarkedValue> markedValues = new ArrayList<>();
 
   private final LinkedCode code;
   private final List<Bundle.Definition> definitions;

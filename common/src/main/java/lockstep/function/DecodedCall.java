@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param settableVars the Vars among {@code bindings} whose new values the caller takes back
  * @param capturedData the copies of the caller's mutable objects, which the call must not change
  * @param markedValues the copies of {@link CapturedCall#markedValues}
+ * @param bundledMarkedValues the copies of {@link CapturedCall#bundledMarkedValues}
  */
 public record DecodedCall(
     @Nullable Object[] values,
@@ -22,4 +23,5 @@ public record DecodedCall(
     List<Var> settableVars,
     MutableData capturedData,
     Map<String, RecordLayout> genericLayouts,
-    List<Object> markedValues) {}
+    List<MarkedValue> markedValues,
+    List<MarkedValue> bundledMarkedValues) {}

@@ -5,36 +5,17 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that stand for a delivery in this process, for as long as anything refers to them. A
- * transaction marks them wherever they occur, so that a server can tell them from equal values. All
- * clients share the table, because a transaction is encoded before its client is known.
- * Thread-safe.
+ * The taken objects of this process with the leases of their deliveries, for as long as anything
+ * refers to them. A transaction marks them wherever they occur, so that a server can tell them from
+ * equal values. All clients share the table, because a transaction is encoded before its client is
+ * known. Thread-safe.
  */
 public final class DeliveredValues {
-  /** Where one object came from. */
-  public static final class Origin {
-    /** Identifies the client that took the value, and does not refer to it. */
-    public final Object clientToken;
 
-    public final ObjectName channel;
-
-    /** Whether its holder has acknowledged it or given it back. */
-    public volatile boolean isFinished;
-
-    private final ValueReference reference;
-
-    private Origin(Object clientToken, ObjectName channel, ValueReference reference) {
-      this.clientToken = clientToken;
-      this.channel = channel;
-      this.reference = reference;
-    }
-  }
-
-  /** A key of {@link #ORIGINS}, which compares by the identity of its value. */
+  /** A key of {@link #LEASES}, which compares by the identity of its value. */
   private static final class ValueReference extends WeakReference<Object> {
     private final int hash;
 
@@ -57,7 +38,7 @@ public final class DeliveredValues {
   }
 
   private static final ReferenceQueue<Object> COLLECTED_VALUES = new ReferenceQueue<>();
-  private static final Map<Reference<?>, Origin> ORIGINS = new ConcurrentHashMap<>();
+  private static final Map<Reference<?>, Object> LEASES = new ConcurrentHashMap<>();
 
   private DeliveredValues() {}
 
@@ -72,22 +53,23 @@ public final class DeliveredValues {
     return value;
   }
 
-  public static Origin addValue(Object value, Object clientToken, ObjectName channel) {
+  /** Returns the key for {@link #removeValue}. {@code lease} must not refer to {@code value}. */
+  public static Reference<?> addValue(Object value, Object lease) {
     Reference<?> reference;
     while ((reference = COLLECTED_VALUES.poll()) != null) {
-      ORIGINS.remove(reference);
+      LEASES.remove(reference);
     }
-    Origin origin = new Origin(clientToken, channel, new ValueReference(value, COLLECTED_VALUES));
-    ORIGINS.put(origin.reference, origin);
-    return origin;
+    Reference<?> key = new ValueReference(value, COLLECTED_VALUES);
+    LEASES.put(key, lease);
+    return key;
   }
 
-  public static void removeValue(Origin origin) {
-    ORIGINS.remove(origin.reference);
+  public static void removeValue(Reference<?> key) {
+    LEASES.remove(key);
   }
 
-  /** Returns null unless this very object stands for a delivery. */
-  public static @Nullable Origin findOrigin(Object value) {
-    return ORIGINS.isEmpty() ? null : ORIGINS.get(new ValueReference(value, null));
+  /** Returns null unless this very object was taken from a channel. */
+  public static @Nullable Object findLease(Object value) {
+    return LEASES.isEmpty() ? null : LEASES.get(new ValueReference(value, null));
   }
 }

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.handle.DeliveryHandle;
 import lockstep.value.RecordLayout;
 import lockstep.value.Reflection;
 import lockstep.value.ValueReader;
@@ -32,8 +33,7 @@ final class FunctionReader extends ValueReader {
   private final boolean isBundleData;
   private List<Object> instances = List.of();
 
-  private List<Object> capturedValues = List.of();
-  private List<Object> markedValues = List.of();
+  private List<MarkedValue> markedValues = List.of();
   private MutableData capturedData = MutableData.NONE;
   private @Nullable Associative bindings;
   private List<Var> settableVars = List.of();
@@ -79,13 +79,21 @@ final class FunctionReader extends ValueReader {
       FunctionReader extension = new FunctionReader(input.readBytes(), code, isBundleData);
 
       extension.capturedData = capturedData;
+      extension.markedValues = markedValues;
       readBindings(extension);
       extension.requireEnd();
       capturedData = extension.capturedData;
+      markedValues = extension.markedValues;
     }
     requireEnd();
     return new DecodedCall(
-        values, bindings, settableVars, capturedData, collectGenericLayouts(), markedValues);
+        values,
+        bindings,
+        settableVars,
+        capturedData,
+        collectGenericLayouts(),
+        markedValues,
+        code.data.markedValues);
   }
 
   private void readBindings(FunctionReader source) {
@@ -144,7 +152,7 @@ final class FunctionReader extends ValueReader {
           code.data.getObject(ObjectLocation.fromBytes(input.readBytes()));
       case CodeTags.DEFINITION -> code.getDefinition(input.readVarInt());
       case CodeTags.BACK_REFERENCE -> getElement(instances, input.readVarInt());
-      case CodeTags.CAPTURED_VALUE -> getElement(capturedValues, input.readVarInt());
+
       case CodeTags.MARKED_VALUE -> readMarkedValue(input.readVarInt());
       case CodeTags.BUILT_IN_FUNCTION -> code.resolveVar(readValue(Keyword.class)).getRawRoot();
       case CodeTags.BUILT_IN_VAR -> code.resolveVar(readValue(Keyword.class));
@@ -208,21 +216,18 @@ final class FunctionReader extends ValueReader {
     }
   }
 
-  @Nullable Object readFieldValue() {
-    Object value = readValue();
-    if (value != null) {
-      capturedValues = appendElement(capturedValues, value);
-    }
-    return value;
-  }
-
   private Object readMarkedValue(int header) {
-    if (header != 0) {
-      return getElement(markedValues, header - 1L);
+    Object value = readValue(Object.class);
+    MarkedValue marked =
+        new MarkedValue(
+            header / 2,
+            header % 2 == 1 ? new ShippedDelivery(value) : DeliveredValues.copyCachedNumber(value));
+    if (isBundleData) {
+      code.data.markedValues.add(marked);
+    } else {
+      markedValues = appendElement(markedValues, marked);
     }
-    Object value = DeliveredValues.copyCachedNumber(readValue(Object.class));
-    markedValues = appendElement(markedValues, value);
-    return value;
+    return marked.object();
   }
 
   private Object readSubstitute() {
@@ -314,6 +319,19 @@ final class FunctionReader extends ValueReader {
             usesDefault ? RT.cons(hierarchy.deref(), arguments) : (ISeq) arguments);
       }
     };
+  }
+
+  private static final class ShippedDelivery implements DeliveryHandle<Object> {
+    private final Object value;
+
+    ShippedDelivery(Object value) {
+      this.value = value;
+    }
+
+    @Override
+    public Object getValue() {
+      return value;
+    }
   }
 
   /** A keyword call site without a cache. Returning itself would signal a cache miss. */

@@ -50,9 +50,6 @@ abstract class FunctionWriter extends ValueWriter {
 
   void onStore(StoreMarker store) {}
 
-  /** Receives each non-null field of an instance, once it is written. */
-  void onCapturedValue(Object value) {}
-
   /** Is called for each value that only a call can hold. */
   void onExtension() {}
 
@@ -227,9 +224,6 @@ abstract class FunctionWriter extends ValueWriter {
       } catch (UnencodableValueException e) {
         throw e.prependPath(layout.describeField(field));
       }
-      if (value != null) {
-        onCapturedValue(value);
-      }
     }
     instanceDepth--;
   }
@@ -239,11 +233,7 @@ abstract class FunctionWriter extends ValueWriter {
 
     output.writeVarLong(values.length);
     for (Object value : values) {
-      writeCallValue(value);
+      writeValue(value);
     }
-  }
-
-  void writeCallValue(@Nullable Object value) {
-    writeValue(value);
   }
 }

@@ -77,7 +77,7 @@ final class Instantiator {
 
   void readFields(FunctionReader reader, Object instance) {
     for (Field field : fields) {
-      setField(field, instance, reader.readFieldValue());
+      setField(field, instance, reader.readValue());
     }
   }
 

@@ -6,7 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations on a channel that a shipped function can name. */
 public interface ChannelHandle extends Handle {
-  /** Finishes the delivery of {@code value} that the client holds. */
+  /**
+   * Finishes the delivery that {@code value} identifies: a {@link DeliveryHandle}, the very object
+   * that was taken, or on the thread of a consumer's handler a value equal to that handler's.
+   *
+   * @throws LockstepException {@code FUNCTION_REJECTED} if {@code value} identifies no delivery,
+   *     and {@code DELIVERY_REVOKED} if its delivery is no longer held
+   */
   void acknowledge(@Nullable Object value);
 
   /**

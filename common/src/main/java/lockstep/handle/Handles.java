@@ -46,6 +46,15 @@ public final class Handles {
     return new LockstepException(ErrorType.NOT_FOUND, describeAbsence(handle) + cause);
   }
 
+  /** Returns why {@code channel} refuses to settle or check a value that identifies no delivery. */
+  public static String describeUnidentifiedDelivery(Object channel) {
+    return "the value identifies no delivery of "
+        + channel
+        + "; pass the very object that was taken, or a Delivery, as from (lsa/deliveries channel)."
+        + " A copy, a keyword or a boolean identifies only the delivery of the consume handler"
+        + " that runs on the calling thread, until that delivery is settled";
+  }
+
   /** Returns whether {@code exception} reports that {@code handle} itself is absent. */
   public static boolean isNotFound(LockstepException exception, Handle handle) {
     return exception.getType() == ErrorType.NOT_FOUND

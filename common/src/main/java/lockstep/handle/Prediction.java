@@ -22,11 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys atoms and refs; other elements are ignored
  * @param putChannels the channels that the body puts on; other elements are ignored
- * @param acknowledgements alternating channels and the values that the body acknowledges or checks
- *     on them
  */
-public record Prediction(List<?> keys, List<?> putChannels, List<?> acknowledgements) {
-  public static final Prediction EMPTY = new Prediction(List.of(), List.of(), List.of());
+public record Prediction(List<?> keys, List<?> putChannels) {
+  public static final Prediction EMPTY = new Prediction(List.of(), List.of());
 
   /** Predicts {@code (get collection key)}. */
   public static @Nullable Object lookUp(@Nullable Object collection, @Nullable Object key) {

@@ -49,15 +49,8 @@ public enum Procedure {
   /** Arguments: the time to live in milliseconds, or nil for no limit. Returns nil. */
   SET_TTL,
   /**
-   * Has no target, and runs as the {@link #DOSYNC} that it holds. Arguments: the payload of that
-   * call, the clock samples of its runs or nil, and a list with the value of each further delivery:
-   * its index among the marked values of the call, or its encoding.
-   */
-  RESUBMIT,
-
-  /**
-   * Has no target. Arguments: a function of no arguments, the seed of its random numbers, then the
-   * value of each of the request's deliveries. Returns the function's result.
+   * Has no target. Arguments: a function of no arguments, and the seed of its random numbers.
+   * Returns the function's result.
    */
   DOSYNC,
 
@@ -82,12 +75,6 @@ public enum Procedure {
 
   /** Index of the target handle in the values of a call. */
   public static final int TARGET_INDEX = 1;
-
-  /** Index of the first delivered value in the arguments of {@link #DOSYNC}. */
-  public static final int FIRST_DELIVERY_INDEX = 2;
-
-  /** A run reports a channel, a value and a marked index for each use that matched no delivery. */
-  public static final int REPORTED_USE_LENGTH = 3;
 
   private static final int FIRST_ARGUMENT_INDEX = 2;
   private static final Procedure[] PROCEDURES = values();

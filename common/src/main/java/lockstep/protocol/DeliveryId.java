@@ -16,11 +16,6 @@ public record DeliveryId(ObjectName channel, long valueId, int attempt) {
     return attempt == PROMISE_ATTEMPT;
   }
 
-  /** Returns whether a client has created this id, for a value that it does not hold. */
-  public boolean isPlaceholder() {
-    return valueId < 0;
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof DeliveryId id

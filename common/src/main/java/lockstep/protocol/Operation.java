@@ -3,6 +3,7 @@ package lockstep.protocol;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,13 @@ public sealed interface Operation {
    * {@link Result.Returned}.
    *
    * @param keys the atoms and refs that the call is predicted to use; it may use others
-   * @param deliveries the deliveries that the call may acknowledge; it can acknowledge no others
+   * @param deliveries the deliveries that the call is predicted to acknowledge or check
    * @param putChannels the channels that the call is predicted to put on; it may put on others
    * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
    * @param areKeysPredicted whether the call may leave its key unused, even if it has just one
    * @param fullChannels the channels with earlier puts that may not be admitted. A call that puts
    *     on one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
+   * @param furtherDeliveries the other deliveries that it may use, which are acquired once it does
    */
   @Tag(0)
   record Transact(
@@ -59,7 +61,8 @@ public sealed interface Operation {
       List<ObjectName> putChannels,
       boolean isOrdered,
       boolean areKeysPredicted,
-      List<ObjectName> fullChannels)
+      List<ObjectName> fullChannels,
+      List<DeliveryId> furtherDeliveries)
       implements Operation {
     public Transact(
         Call call,
@@ -75,16 +78,33 @@ public sealed interface Operation {
         List<DeliveryId> deliveries,
         List<ObjectName> putChannels,
         boolean isOrdered) {
-      this(call, keys, deliveries, putChannels, isOrdered, false, List.of());
+      this(call, keys, deliveries, putChannels, isOrdered, false, List.of(), List.of());
     }
 
     public Transact withPredictedKeys() {
-      return new Transact(call, keys, deliveries, putChannels, isOrdered, true, fullChannels);
+      return new Transact(
+          call, keys, deliveries, putChannels, isOrdered, true, fullChannels, furtherDeliveries);
+    }
+
+    /**
+     * Returns {@link #deliveries} and then {@link #furtherDeliveries}. A call can use no others.
+     */
+    public List<DeliveryId> listAllDeliveries() {
+      return furtherDeliveries.isEmpty()
+          ? deliveries
+          : Stream.concat(deliveries.stream(), furtherDeliveries.stream()).toList();
     }
 
     public Transact withFullChannels(Collection<ObjectName> channels) {
       return new Transact(
-          call, keys, deliveries, putChannels, isOrdered, areKeysPredicted, List.copyOf(channels));
+          call,
+          keys,
+          deliveries,
+          putChannels,
+          isOrdered,
+          areKeysPredicted,
+          List.copyOf(channels),
+          furtherDeliveries);
     }
   }
 

@@ -37,7 +37,8 @@ public sealed interface Result {
   /**
    * The operation changed nothing.
    *
-   * @param exception for {@code THROWN}, the exception as an encoded value
+   * @param exception for {@code THROWN}, the exception as an encoded value; for a transaction's
+   *     {@code DELIVERY_REVOKED}, a {@link CallResult} that lists the revoked deliveries
    */
   @Tag(2)
   record Failed(FailureKind kind, String message, byte @Nullable [] exception) implements Result {

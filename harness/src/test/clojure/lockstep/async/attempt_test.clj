@@ -37,7 +37,7 @@
   (testing/with-cluster [other-cluster {:nodes 1 :shards 1}]
     (with-open [foreign-client (ls/connect (testing/servers other-cluster))]
       (let [stock (ls/ref *client* (create-name) 0)
-            channel (open-closed-channel {:stock stock} :plain)
+            channel (open-closed-channel {:stock stock} "plain")
             dead-letters (lsa/chan foreign-client (create-name) 10)
             error-types (atom #{})]
         (with-open [_ (lsa/consume channel
@@ -45,7 +45,7 @@
                                    {:max-attempts 1 :dead-letter dead-letters
                                     :on-error #(swap! error-types conj (:type (ex-data %)))})]
           (let [letter (take-value dead-letters)]
-            (is (= :plain letter))
+            (is (= "plain" letter))
             (is (nil? (ex-data (:error (lsa/get-failure dead-letters letter)))))))
         (is (contains? @error-types :lockstep/function-rejected))
         (is (= {:stock stock} (take-value channel)))))))
@@ -116,7 +116,7 @@
           (take-value (lsa/chan worker channel-name))
           (lsa/consume (lsa/chan worker channel-name)
                        (fn [value] (deliver started value) @proceed)
-                       {:prefetch 8 :max-attempts max-attempts :on-error identity})
+                       {:prefetch 8 :max-attempts max-attempts :dead-letter (a/chan) :on-error identity})
           (is (= 1 (await-value started))))
         (finally (deliver proceed true)))
       (consume-all channel
@@ -124,44 +124,31 @@
                    {:max-attempts max-attempts :dead-letter dead-letters})
       (is (= [0 2 3] (map first @runs)))
       (is (= [0 (inc max-attempts)] (first @runs)))
-      (is (= [1 nil] [(a/poll! dead-letters) (a/poll! dead-letters)]))
-      (is (= max-attempts (:attempts (lsa/get-failure dead-letters 1)))))))
+      (let [letter (a/poll! dead-letters)]
+        (is (= [1 nil] [letter (a/poll! dead-letters)]))
+        (is (= max-attempts (:attempts (lsa/get-failure dead-letters letter))))))))
 
-(deftest nack-in-the-last-attempt-discards-the-value
-  (doseq [value [{:id 1} :task]
-          nack! [lsa/nack! #(lsa/nack! %1 %2 {:delay-ms 1}) #(future (lsa/nack! %1 %2))]]
-    (let [channel (open-closed-channel value)
-          run-count (atom 0)
-          messages (atom [])]
-      (await-value
-       (.getCompletion
-        (lsa/consume channel
-                     #(when (< (swap! run-count inc) 10) (nack! channel %))
-                     {:max-attempts 3 :on-error #(swap! messages conj (ex-message %))})))
-      (is (= 3 @run-count))
-      (is (= ["discarded"] (map #(re-find #"discarded" %) @messages)))
-      (is (= [0 0 0] ((juxt :buffered :delayed :held) (lsa/get-stats channel)))))))
+(deftest limit-of-attempts-requires-a-dead-letter-channel
+  (let [channel (open-closed-channel :task)]
+    (is (thrown-with-msg? IllegalArgumentException #"max-attempts requires a dead-letter channel"
+                          (lsa/consume channel identity {:max-attempts 3})))
+    (is (= [1 0] ((juxt :buffered :held) (lsa/get-stats channel))))))
 
-(deftest nack-in-the-last-attempt-keeps-a-dead-letter
-  (let [channel (open-closed-channel :task)
-        dead-letters (a/chan 1)]
-    (consume-all channel #(lsa/nack! channel %) {:max-attempts 1 :dead-letter dead-letters})
-    (is (= :task (a/poll! dead-letters)))))
-
-(deftest value-is-not-discarded-before-a-handler-has-run
-  (let [channel (open-closed-channel :task)
-        runs (atom [])
-        errors (atom [])]
-    (dotimes [_ 3] (lsa/nack! channel (take-value channel)))
-    (await-value
-     (.getCompletion
-      (lsa/consume channel
-                   (fn [value] (swap! runs conj value) (lsa/ack! channel value))
-                   {:max-attempts 1 :on-error #(swap! errors conj %)})))
-    (is (= [[:task] []] [@runs @errors]))))
+(deftest every-nack-uses-an-attempt
+  (doseq [[handle on-failure] [[lsa/nack! vector]
+                               [#(lsa/nack! %1 %2 {:delay-ms 1}) vector]
+                               [#(future (lsa/nack! %1 %2)) vector]
+                               [(fn [_ _] (throw (ex-info "failed" {}))) lsa/nack!]]]
+    (let [channel (open-closed-channel {:id 1})
+          dead-letters (a/chan 1)
+          run-count (atom 0)]
+      (consume-all channel
+                   #(do (swap! run-count inc) (handle channel %))
+                   {:max-attempts 3 :dead-letter dead-letters :on-failure (fn [task _ _] (on-failure channel task))})
+      (is (= [3 {:id 1}] [@run-count (a/poll! dead-letters)])))))
 
 (deftest attempt-numbers-omit-deliveries-without-a-run
-  (doseq [max-attempts [2 nil]]
+  (doseq [[max-attempts dead-letters] [[2 (a/chan 1)] [nil nil]]]
     (let [channel-name (create-name)
           channel (doto (lsa/chan *client* channel-name 1) (lsa/put! :task) a/close!)
           attempts (atom [])]
@@ -169,7 +156,7 @@
         (take-value (lsa/chan worker channel-name)))
       (consume-all channel
                    (fn [_] (when (< (count @attempts) 2) (throw (ex-info "failed" {}))))
-                   {:max-attempts max-attempts :retry-delay-ms 1
+                   {:max-attempts max-attempts :dead-letter dead-letters :retry-delay-ms 1
                     :on-failure (fn [_ _ attempt] (swap! attempts conj attempt))})
       (is (= [1 2] @attempts)))))
 
@@ -181,30 +168,27 @@
     (await-value (.getCompletion consumer))
     (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel))))))
 
-(deftest handler-ends-with-the-go-block-or-thread-that-it-returns
-  (doseq [start [a/thread-call
-                 #(a/go (%))
-                 #(a/go (a/<! (a/timeout 1)) (%))
-                 #(a/go (a/thread (%)))
-                 #(future (a/go (%)))]]
-    (let [channel (open-closed-channel :task)
-          [failures checks] (repeatedly #(atom []))]
-      (consume-all channel
-                   (fn [task] (start #(if (empty? @failures)
-                                        (throw (ex-info "failed" {}))
-                                        (swap! checks conj (lsa/held? channel task)))))
-                   {:retry-delay-ms 1
-                    :on-failure (fn [_ error _] (swap! failures conj (ex-message error)))})
-      (is (= [["failed"] [true]] [@failures @checks])))))
+(deftest handler-ends-with-the-promise-that-it-returns
+  (let [channel (open-closed-channel :task)
+        [started result] (repeatedly promise)
+        consumer (lsa/consume channel (fn [_] (deliver started (Thread/currentThread)) result))]
+    (wait-until #(not= Thread$State/RUNNABLE (.getState ^Thread (await-value started))))
+    (is (= 1 (:held (lsa/get-stats channel))))
+    (deliver result :done)
+    (await-value (.getCompletion consumer))
+    (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel))))))
 
-(deftest handler-does-not-await-an-unrelated-channel
-  (let [reply (doto (a/chan 1) (a/>!! :reply))
-        earlier-block (a/go (a/<! (a/chan)))]
-    (doseq [handler [(fn [_] (a/chan 1)) (constantly reply) (constantly earlier-block)]
-            :let [channel (open-closed-channel :task)]]
-      (consume-all channel handler {})
-      (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel)))))
-    (is (= :reply (a/poll! reply)))))
+(deftest handler-that-returns-a-channel-fails-its-attempt
+  (doseq [create-result [#(a/go :done) #(a/thread :done) a/chan #(future (a/go :done))
+                         #(deliver (promise) (a/chan)) open-closed-channel]]
+    (let [dead-letters (a/chan 1)
+          messages (atom [])]
+      (consume-all (open-closed-channel :task)
+                   (fn [_] (create-result))
+                   {:max-attempts 1 :dead-letter dead-letters
+                    :on-failure (fn [_ error _] (swap! messages conj (ex-message error)))})
+      (is (= :task (a/poll! dead-letters)))
+      (is (= ["returned a core.async channel"] (map #(re-find #"returned a core.async channel" %) @messages))))))
 
 (deftest close-from-a-thread-of-a-handler-awaits-the-running-handlers
   (doseq [last-task [:slow :stop]]
@@ -254,17 +238,26 @@
       (await-value (.getCompletion ^ChannelConsumer @consumer))
       (is (= [0 0] ((juxt :buffered :held) (lsa/get-stats channel)))))))
 
-(deftest locals-of-a-go-block-do-not-hide-its-channel
-  ;; The order of a closure's fields differs between compilations.
-  (dotimes [_ 20]
-    (let [failures (atom [])]
-      (consume-all (open-closed-channel :task)
-                   (eval `(fn [task#] (let [c# (a/chan)] (first (for [_# [1]] (a/go (/ 1 0)))))))
-                   {:max-attempts 1 :on-failure (fn [_ error _] (swap! failures conj (class error)))})
-      (is (= [ArithmeticException] @failures)))))
+(deftest handler-can-return-a-channel-after-its-acknowledgement
+  (let [channel (open-closed-channel :first :second)
+        errors (atom [])]
+    (await-value (.getCompletion (lsa/consume channel
+                                              #(do (lsa/ack! channel %) (a/go (a/<! (a/chan))))
+                                              {:on-error #(swap! errors conj %)})))
+    (is (empty? @errors))))
 
-(deftest handler-does-not-await-its-block-after-the-acknowledgement
-  (doseq [handle [#(do (lsa/ack! %1 %2) (a/go (a/<! (a/chan))))
-                  #(a/go (lsa/ack! %1 %2) (a/<! (a/chan)))]]
-    (let [channel (open-closed-channel :first :second)]
-      (is (nil? (consume-all channel #(handle channel %) {}))))))
+(deftest close-ends-although-application-code-waits-for-it
+  (with-open [^java.io.Closeable client (retry-on-timeout #(ls/connect (testing/servers *cluster*) {:timeout-ms 2000}))]
+    (doseq [blocking-option [:handler :on-error :on-failure]]
+      (let [channel-name (create-name)
+            _ (lsa/put! (lsa/chan *client* channel-name 1) :task)
+            [blocked closed] (repeatedly promise)
+            block (fn [& _] (deliver blocked true) @closed)
+            callbacks (assoc {:handler (fn [_] (throw (ex-info "failed" {}))) :on-error identity} blocking-option block)
+            consumer (lsa/consume (retry-on-timeout #(lsa/chan client channel-name))
+                                  (:handler callbacks)
+                                  (dissoc callbacks :handler))]
+        (await-value blocked)
+        (try (is (nil? (await-value (future (.close consumer)))))
+             (finally (deliver closed true)))
+        (await-value (.getCompletion consumer))))))

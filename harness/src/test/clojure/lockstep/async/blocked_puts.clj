@@ -28,8 +28,7 @@
       (case (long check-count)
         0 (ls/dosync-async (lsa/put! channel :end))
         1 (ls/dosync-async (lsa/put! channel [(lsa/held? channel task)]))
-        ;; The second check makes a callback thread submit the transaction again.
-        2 (ls/dosync-async (lsa/put! channel [(lsa/held? channel task) (holds-value? channel :other)])))
+        2 (ls/dosync-async (lsa/put! channel [(lsa/held? channel task) (holds-value? channel task)])))
       ;; These round trips follow the barrier that finds the puts blocked.
       (dotimes [_ 3] (lsa/get-stats channel))
       (try (count (take-while string? (repeatedly #(take-value port))))
@@ -62,7 +61,7 @@
   [put-count]
   (with-open [cluster (TestCluster/start)
               ^Closeable client (ls/connect (.getServerList cluster))]
-    (let [channel (doto (lsa/chan client "tasks" 1) (lsa/put! :tick))
+    (let [channel (doto (lsa/chan client "tasks" 1) (lsa/put! {:id 1}))
           task (take-value channel)
           padding (apply str (repeat 1000000 "x"))]
       (dotimes [_ put-count] (a/put! channel padding identity))

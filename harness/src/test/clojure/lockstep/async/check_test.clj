@@ -4,7 +4,7 @@
             [clojure.test :refer [deftest is testing use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* catch-type create-name run-with-cluster]]
+             :refer [*client* *other-client* await-value catch-type create-name run-with-cluster]]
             [lockstep.core :as ls]))
 
 (set! *warn-on-reflection* true)
@@ -53,35 +53,38 @@
     (is (= :skipped (ls/dosync (call-if-held tasks task #(run! deref refs)))))))
 
 (defn- take-batch
-  "Returns a channel and a batch of keywords, whose first revoked-count deliveries are revoked."
+  "Returns a channel and a batch of deliveries of a keyword, whose first revoked-count are revoked."
   [revoked-count held-count]
   (let [channel-name (create-name)
         take-ticks (fn [tick-count]
-                     (let [channel (lsa/chan *client* channel-name 1)]
+                     (let [channel (lsa/deliveries (lsa/chan *client* channel-name 1))]
                        (mapv (fn [_] (lsa/put! channel :tick) (a/<!! channel)) (range tick-count))))
         revoked-ticks (take-ticks revoked-count)]
     (lsa/delete! (lsa/chan *other-client* channel-name))
     [(lsa/chan *client* channel-name 1) (into revoked-ticks (take-ticks held-count))]))
 
-(defn- finish-batch! [channel batch]
-  (ls/dosync (mapv #(call-if-held channel % vector) batch)))
-
-(deftest revoked-keyword-hides-no-other-delivery-of-its-batch
+(deftest revoked-delivery-hides-no-other-of-its-batch
   (doseq [revoked-count [1 2]
           held-count [0 1 3]]
     (let [[channel batch] (take-batch revoked-count held-count)]
-      (is (= (concat (repeat revoked-count :skipped) (repeat held-count :done))
-             (finish-batch! channel batch)))
+      (is (= (concat (repeat revoked-count [false :skipped]) (repeat held-count [true :done]))
+             (ls/dosync (mapv (fn [tick] [(lsa/held? channel tick) (call-if-held channel tick vector)]) batch))))
       (is (zero? (:held (lsa/get-stats channel)))))))
 
-(deftest repeated-checks-of-a-batch-with-a-revoked-keyword-are-refused-once
-  (let [[channel batch] (take-batch 1 2)
-        check-twice! #(ls/dosync (mapv (fn [tick] [(lsa/held? channel tick) (call-if-held channel tick vector)])
-                                       batch))]
-    (is (= :lockstep/delivery-revoked (catch-type (check-twice!))))
-    (is (= [[true :done] [true :done] [false :skipped]] (check-twice!)))))
+(deftest transaction-can-check-many-finished-values
+  (let [channel (lsa/chan *client* (create-name) 1)
+        batch (vec (repeatedly 300 #(take-task channel)))]
+    (run! #(lsa/ack! channel %) (pop batch))
+    (is (= (conj (vec (repeat 299 :skipped)) :done)
+           (ls/dosync (mapv #(call-if-held channel % vector) batch))))
+    (is (zero? (:held (lsa/get-stats channel))))))
 
-(deftest revoked-keyword-stays-false-for-each-check
-  (let [[channel [tick]] (take-batch 1 0)]
-    (is (= [false false :skipped]
-           (ls/dosync [(lsa/held? channel tick) (lsa/held? channel tick) (call-if-held channel tick vector)])))))
+(deftest waiting-check-does-not-use-the-redelivery-after-a-nack
+  (let [channel (lsa/chan *client* (create-name) 1)
+        results (doto (lsa/chan *client* (create-name) 1) (lsa/put! :filler))
+        task (take-task channel)
+        check (ls/dosync-async (and (lsa/held? channel task) (lsa/put! results :done)))]
+    (lsa/nack! channel task)
+    (a/<!! channel)
+    (a/<!! results)
+    (is (false? (await-value check)))))

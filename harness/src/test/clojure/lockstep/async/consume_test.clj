@@ -106,14 +106,14 @@
         channel (doto (lsa/chan *client* channel-name 2) (a/>!! :task))
         start-nanos (System/nanoTime)]
     (with-open [client (connect-client)]
-      (let [handle (lsa/chan client channel-name)]
-        (take-value handle)
+      (let [handle (lsa/deliveries (lsa/chan client channel-name))
+            delivery (take-value handle)]
         (doseq [options [{:delay-ms -1} {:delay-ms "1"} {:delay-ms 1e12} {:delay 1}]]
-          (is (thrown? IllegalArgumentException (lsa/nack! handle :task options))))
-        (lsa/nack! handle :task {:delay-ms 1500})))
-    (is (= :task (take-value channel)))
-    (is (>= (- (System/nanoTime) start-nanos) 1.5e9))
-    (is (= 2 (lsa/delivery-count channel :task)))))
+          (is (thrown? IllegalArgumentException (lsa/nack! handle delivery options))))
+        (lsa/nack! handle delivery {:delay-ms 1500})))
+    (let [delivery (take-value (lsa/deliveries channel))]
+      (is (>= (- (System/nanoTime) start-nanos) 1.5e9))
+      (is (= [:task 2] [@delivery (lsa/delivery-count channel delivery)])))))
 
 (deftest failing-values-do-not-block-later-ones
   (let [channel (lsa/chan *client* (create-name) 64)
@@ -158,14 +158,6 @@
       (is (re-find (re-pattern (str dead-letter-name "\\S* is closed")) (await-value message))))
     (is (= :task (take-value channel)))))
 
-(deftest reports-a-value-that-it-discards
-  (let [messages (atom [])]
-    (consume-all (open-filled [:task])
-                 (fn [_] (throw (ex-info "failed" {})))
-                 {:max-attempts 2 :retry-delay-ms 1 :on-error #(swap! messages conj (ex-message %))})
-    (is (= ["failed" "failed"] (pop @messages)))
-    (is (re-find #"discarded" (peek @messages)))))
-
 (deftest reports-the-outcome-of-a-handler-whose-delivery-was-revoked
   (doseq [[finish-handler pattern] [[#(throw (ex-info "late failure" {})) #"late failure"]
                                     [(constantly nil) #"may be delivered again"]]]
@@ -207,12 +199,12 @@
     (await-value started)
     (let [closed (promise)
           thread (doto (Thread. ^Runnable #(deliver closed (.close consumer))) .start)]
-      (wait-until #(= Thread$State/WAITING (.getState thread)))
-      (is (= 1 (take-value channel)))
-      (is (not (realized? closed)))
-      (deliver proceed true)
-      (await-value closed))
-    (lsa/nack! channel 1)
+      (wait-until #(= Thread$State/TIMED_WAITING (.getState thread)))
+      (let [value (take-value channel)]
+        (is (= [1 false] [value (realized? closed)]))
+        (deliver proceed true)
+        (await-value closed)
+        (lsa/nack! channel value)))
     (a/close! channel)
     (is (= (range 1 10) (take-value (a/into [] (lsa/auto-ack channel)))))))
 

@@ -38,15 +38,6 @@
     (run! (partial lsa/put! (lsa/chan *client* channel-name 4)) values)
     (retry-on-timeout #(lsa/chan *short-timeout-client* channel-name))))
 
-(defn- finish-task! [channel id]
-  (lsa/ack! channel {:id id}))
-
-(deftest run-that-asks-for-a-delivery-resolves-as-not-applied
-  (let [finish! #(ls/dosync (finish-task! % 1))]
-    (doto (lsa/chan *client* (create-name) 1) (lsa/put! {:id 1}) take-value finish!)
-    (let [channel (doto (open-channel {:id 1}) take-value)]
-      (is (= :lockstep/not-applied (resolve-late-reply #(finish! channel)))))))
-
 (deftest run-that-asks-for-a-class-resolves-as-not-applied
   (doseq [update! [#(swap! % (fn [value] [value])) #(ls/dosync (swap! % vector))]]
     (let [atom-name (create-name)
@@ -55,8 +46,10 @@
       (is (= :lockstep/not-applied (resolve-late-reply #(update! priority)))))))
 
 (deftest resolved-acknowledgement-ends-its-delivery
-  (let [channel (doto (open-channel :permit :permit) take-value)]
-    (is (nil? (resolve-late-reply #(lsa/ack! channel :permit))))
+  (let [channel (lsa/deliveries (open-channel :permit :permit))
+        permit (take-value channel)]
+    (is (nil? (resolve-late-reply #(lsa/ack! channel permit))))
+    (is (false? (lsa/held? channel permit)))
     (is (nil? (lsa/ack! channel (take-value channel))))))
 
 (deftest unanswered-poll-throws-and-its-value-is-redelivered

@@ -77,37 +77,38 @@
   (let [name (create-name)
         channel (lsa/chan *client* name 4)]
     (run! #(a/>!! channel %) [{:id 1} {:id 2}])
-    (with-open [worker (connect-client)]
-      (let [worker-channel (lsa/chan worker name)]
-        (lsa/nack! worker-channel (take-value worker-channel))
-        (is (= {:id 1} (take-value worker-channel)))
-        (is (= {:id 2} (take-value channel)))
-        (is (nil? (a/poll! channel)))))
-    (is (= {:id 1} (take-value channel)))
-    (is (= 3 (lsa/delivery-count channel {:id 1})))
-    (lsa/ack! channel {:id 1})
-    (await-value (lsa/ack-async! channel {:id 2}))
-    (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel {:id 1}))))))
+    (let [second-task (with-open [worker (connect-client)]
+                        (let [worker-channel (lsa/chan worker name)]
+                          (lsa/nack! worker-channel (take-value worker-channel))
+                          (is (= {:id 1} (take-value worker-channel)))
+                          (let [task (take-value channel)]
+                            (is (= [{:id 2} nil] [task (a/poll! channel)]))
+                            task)))
+          first-task (take-value channel)]
+      (is (= [{:id 1} 3] [first-task (lsa/delivery-count channel first-task)]))
+      (lsa/ack! channel first-task)
+      (await-value (lsa/ack-async! channel second-task))
+      (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel first-task)))))))
 
-(deftest an-acknowledgement-prefers-the-identical-value
+(deftest an-acknowledgement-finishes-the-identical-value
   (let [channel (lsa/chan *client* (create-name) 4)]
     (a/>!! channel (with-meta [:equal] {:index 1}))
     (a/>!! channel (with-meta [:equal] {:index 2}))
-    (take-value channel)
-    (lsa/ack! channel (take-value channel))
-    (lsa/nack! channel [:equal])
+    (let [first-value (take-value channel)]
+      (lsa/ack! channel (take-value channel))
+      (lsa/nack! channel first-value))
     (is (= {:index 1} (meta (take-value channel))))))
 
 (deftest a-closed-channel-ends-only-when-other-holders-have-finished
   (let [[holder waiter] (open-pair 2)
         result (promise)]
-    (a/>!! holder :task)
+    (a/>!! holder "task")
     (a/close! holder)
-    (take-value holder)
-    (a/take! waiter #(deliver result %))
-    (lsa/nack! holder :task)
-    (is (= :task (await-value result)))
-    (lsa/ack! waiter :task)
+    (let [task (take-value holder)]
+      (a/take! waiter #(deliver result %))
+      (lsa/nack! holder task))
+    (is (= "task" (await-value result)))
+    (lsa/ack! waiter @result)
     (is (nil? (take-value holder)))))
 
 (deftest losing-clauses-consume-and-put-nothing
@@ -229,15 +230,14 @@
     (a/close! (writers 9))
     (is (= [nil (channels 9)] (a/alts!! channels :default :none)))))
 
-(deftest many-held-values-are-each-acknowledged-once
-  (doseq [[create-value copy-value] {(fn [id] {:id id}) #(into {} %)
-                                     (fn [id] [(mod id 7)]) #(into [] %)
-                                     (fn [id] [id]) #(java.util.ArrayList. ^java.util.List %)
-                                     (constantly :tick) identity}]
-    (let [channel (lsa/chan *client* (create-name) 300)
+(deftest many-values-are-acknowledged-in-any-order
+  (doseq [[create-value convert-port] [[(fn [id] {:id id}) identity]
+                                       [(fn [id] [(mod id 7)]) identity]
+                                       [(constantly :tick) lsa/deliveries]]]
+    (let [channel (convert-port (lsa/chan *client* (create-name) 300))
           _ (dotimes [id 300] (a/put! channel (create-value id)))
           values (mapv await-value (mapv (fn [_] (doto (promise) (->> (a/take! channel)))) (range 300)))
-          [singles batch] (split-at 200 (map copy-value (reverse values)))]
+          [singles batch] (split-at 200 (reverse values))]
       (run! await-value (mapv #(lsa/ack-async! channel %) singles))
       (ls/dosync (run! #(lsa/ack! channel %) batch))
       (is (= :lockstep/delivery-revoked (catch-type (lsa/ack! channel (first values))))))))

@@ -34,14 +34,16 @@
   (let [channel-name (create-name)
         channel (lsa/chan *client* channel-name 10)
         other (lsa/chan *other-client* channel-name)]
-    (lsa/put! channel :a1 {:key "a"})
-    (ls/dosync (lsa/put! channel :a2 {:key "a"})
-               (lsa/put! channel :b1 {:key "b"}))
-    (is (= [:a1 :b1 nil] [(take-value channel) (take-value other) (a/poll! other)]))
-    (lsa/nack! channel :a1 {:delay-ms 1})
-    (is (= [:a1 nil] [(take-value other) (a/poll! channel)]))
-    (lsa/ack! other :a1)
-    (is (= :a2 (take-value channel)))))
+    (lsa/put! channel "a1" {:key "a"})
+    (ls/dosync (lsa/put! channel "a2" {:key "a"})
+               (lsa/put! channel "b1" {:key "b"}))
+    (let [value (take-value channel)]
+      (is (= ["a1" "b1" nil] [value (take-value other) (a/poll! other)]))
+      (lsa/nack! channel value {:delay-ms 1}))
+    (let [value (take-value other)]
+      (is (= ["a1" nil] [value (a/poll! channel)]))
+      (lsa/ack! other value))
+    (is (= "a2" (take-value channel)))))
 
 (deftest keys-match-if-they-are-equal
   (let [channel (open-channel)
@@ -75,31 +77,30 @@
 (deftest statistics-need-an-existing-channel
   (is (= :lockstep/not-found (catch-type (lsa/get-stats (doto (open-channel) lsa/delete!))))))
 
-(defn- check-indirectly [channel id]
-  (lsa/held? channel {:id id}))
+(defn- check-indirectly [channel tasks]
+  (lsa/held? channel (first tasks)))
 
 (deftest held-agrees-in-and-outside-transactions
   (let [channel (doto (open-channel) (lsa/put! {:id 1}))
         task (take-value channel)
         check-all (fn [] [(lsa/held? channel task)
                           (ls/dosync (lsa/held? channel task))
-                          (ls/dosync (check-indirectly channel 1))])]
+                          (ls/dosync (check-indirectly channel [task]))])]
     (is (= [true true true] (check-all)))
-    (is (= [false true false false] (ls/dosync (mapv #(check-indirectly channel %) [0 1 2 2]))))
-    (is (nil? (ls/dosync (when (check-indirectly channel 2) (lsa/ack! channel {:id 2})))))
     (is (false? (ls/dosync (lsa/ack! channel task) (lsa/held? channel task))))
     (is (= [false false false] (check-all)))))
 
 (deftest held-asks-the-shard
   (doseq [check [lsa/held? (fn [channel value] (ls/dosync (lsa/held? channel value)))]
-          [token take-from] [[:token a/<!!] [[:token] take-value] [:token take-value]]]
+          [token convert-port] [[:token lsa/deliveries] [[:token] identity]]]
     (let [channel-name (create-name)
-          acquire #(doto (lsa/chan *client* channel-name 1) (lsa/put! token) take-from)
-          channel (acquire)]
-      (is (true? (check channel token)))
+          acquire #(take-value (convert-port (doto (lsa/chan *client* channel-name 1) (lsa/put! token))))
+          taken (acquire)
+          channel (lsa/chan *client* channel-name)]
+      (is (true? (check channel taken)))
       (lsa/delete! (lsa/chan *other-client* channel-name))
-      (is (false? (check channel token)))
-      (is (true? (check (acquire) token))))))
+      (is (false? (check channel taken)))
+      (is (= [true false] [(check channel (acquire)) (check channel taken)])))))
 
 (deftest timed-out-handler-cannot-use-the-redelivery
   (doseq [[task run] [[:shared-instance #(%)] [{:id 1} #(%)] [{:id 1} #(await-value (future (%)))]]
@@ -126,16 +127,13 @@
                                            (.close ^java.io.Closeable @consumer)
                                            (deliver failure [value (class error) attempt]))}))
       (is (= [task TimeoutException 1] (await-value failure)))
-      (take-and-call channel
+      (take-and-call (lsa/deliveries channel)
                      (fn [value]
                        (deliver redelivered true)
                        (await-value late-results)
                        (deliver new-results [(lsa/delivery-count channel value) (lsa/held? channel value)])))
       (is (= (into [false nil] (repeat 3 :lockstep/delivery-revoked)) (await-value late-results)))
-      (is (= [[2 true] 0] [(await-value new-results) @counter]))
-      ;; An unidentified caller is accepted once the timed-out handler has returned.
-      (wait-until #(not= :lockstep/delivery-revoked (catch-type (lsa/held? channel task))))
-      (is (= [2 true] (await-value (future [(lsa/delivery-count channel task) (lsa/held? channel task)])))))))
+      (is (= [[2 true] 0] [(await-value new-results) @counter])))))
 
 (deftest consumer-pauses-while-too-many-handlers-are-overdue
   (let [channel (open-channel)
@@ -144,15 +142,16 @@
     (ls/dosync (dotimes [index 300] (lsa/put! channel index)))
     (with-open [_ (lsa/consume channel
                                (fn [_] (swap! start-count inc) release)
-                               {:timeout-ms 1 :prefetch 64 :max-attempts 1 :on-error identity})]
+                               {:timeout-ms 1 :prefetch 64 :max-attempts 1 :dead-letter (a/chan (a/dropping-buffer 1))
+                                :on-error identity})]
       (wait-until #(= [[43 0 0] 257] [(get-counts channel) @start-count]))
       (.complete release nil)
       (wait-until #(= [[0 0 0] 300] [(get-counts channel) @start-count]))
       (is (= 300 @start-count)))))
 
 (defn- describe-dead-letter [dead-letters]
-  (let [value (take-value dead-letters)]
-    [value (some-> (lsa/get-failure dead-letters value) (update :error (juxt ex-message ex-data)))]))
+  (let [delivery (take-value (lsa/deliveries dead-letters))]
+    [@delivery (some-> (lsa/get-failure dead-letters delivery) (update :error (juxt ex-message ex-data)))]))
 
 (deftest dead-letter-has-its-last-error-and-unblocks-its-key
   (let [channel-name (create-name)
@@ -192,10 +191,11 @@
         (is (re-find #"ExceptionInfo: no route .*no encoding" (first error)))))))
 
 (deftest dead-letter-without-an-exception-says-so
-  (let [channel (doto (open-channel) (lsa/put! :task))
+  (let [channel (doto (open-channel) (lsa/put! "task"))
+        task (take-value channel)
         dead-letters (open-channel)]
-    (is (nil? (lsa/get-failure channel (take-value channel))))
-    (lsa/nack! channel :task)
+    (is (nil? (lsa/get-failure channel task)))
+    (lsa/nack! channel task)
     (with-open [_ (lsa/consume channel identity {:max-attempts 1 :dead-letter dead-letters})]
       (let [[_ {:keys [error attempts]}] (describe-dead-letter dead-letters)]
         (is (= [1 :lockstep/delivery-revoked] [attempts (:type (second error))]))))))

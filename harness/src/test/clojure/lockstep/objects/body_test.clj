@@ -19,7 +19,7 @@
   (let [counter (create-atom 0)
         stock (create-ref 0)
         channel (doto (lsa/chan client (generate-name) 4) (a/>!! :first) (a/>!! :second))
-        taken (a/<!! channel)]
+        taken (a/<!! (lsa/deliveries channel))]
     (doseq [[label operation]
             {:swap #(swap! counter inc)
              :swap-async #(ls/swap-async! counter inc)

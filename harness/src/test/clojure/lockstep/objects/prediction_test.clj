@@ -22,8 +22,7 @@
                       (.get (doto field (.setAccessible true)) body)))
      :keys (set (for [handle (.keys prediction) :when (instance? ReferenceHandle handle)]
                   (str (.getName ^ReferenceHandle handle))))
-     :puts (.putChannels prediction)
-     :acks (.acknowledgements prediction)}))
+     :puts (.putChannels prediction)}))
 
 (defmacro ^:private predict [& body]
   (prediction/expand-transaction `describe-transaction &env body))
@@ -80,12 +79,12 @@
 
 (deftest only-certain-puts-are-predicted
   (let [input :input certain :certain conditional :conditional task {:id 1}]
-    (is (= {:puts [:certain] :acks [:input task]}
+    (is (= {:puts [:certain]}
            (select-keys (predict (lsa/put! certain 1)
                                  (if (:id task)
                                    (do (lsa/put! conditional 2) (lsa/ack! input task))
                                    (lsa/ack! input task)))
-                        [:puts :acks])))))
+                        [:puts])))))
 
 (deftest only-the-locals-of-a-pattern-shadow-macros
   (let [local-depots depots

@@ -143,42 +143,14 @@
 
 (deftest a-branch-that-discovers-a-delivery-keeps-its-probability
   (doseq [flip [#(< (rand) 0.5) flip-clock]
-          :let [channel (lsa/chan client (generate-name) 600)]]
+          :let [channel (lsa/chan client (generate-name) 600)
+                channel-atom (create-atom channel)]]
     (run! #(a/put! channel %) (range 600))
     (let [results (mapv (fn [_]
                           (let [values {:value (a/<!! channel)}]
-                            (ls/dosync-async (when (flip) (acknowledge-first! channel values) :hit))))
+                            (ls/dosync-async (when (flip) (acknowledge-first! @channel-atom values) :hit))))
                         (range 600))]
       (is (expected-hit-count? (count (keep deref results)))))))
-
-(deftest a-further-submission-keeps-the-random-numbers-and-the-clock
-  (doseq [[label flip] {:random #(< (rand) 0.5) :clock flip-clock}
-          :let [channel (lsa/chan client (generate-name) 600)]]
-    (testing label
-      (run! #(a/put! channel (str %)) (range 600))
-      ;; The body computes the value, because a captured one is claimed by the first submission.
-      (let [results (mapv (fn [_]
-                            (let [number (parse-long (a/<!! channel))]
-                              (ls/dosync-async
-                               (when (flip) (acknowledge-first! channel {:value (str number)}) :hit))))
-                          (range 600))]
-        (is (expected-hit-count? (count (keep deref results))))))))
-
-(def ^:dynamic *label* :root)
-
-(deftest a-further-submission-keeps-the-bindings
-  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! "1"))
-        number (parse-long (a/<!! channel))]
-    (is (= :bound @(binding [*label* :bound]
-                     (ls/dosync-async (acknowledge-first! channel {:value (str number)}) *label*))))))
-
-(deftest a-further-submission-keeps-the-captured-values
-  (let [channel (doto (lsa/chan client (generate-name) 1) (a/>!! "1"))
-        number (parse-long (a/<!! channel))
-        numbers (long-array [1])
-        result (ls/dosync-async (acknowledge-first! channel {:value (str number)}) (aget numbers 0))]
-    (aset numbers 0 2)
-    (is (= 1 @result))))
 
 (def get-memoized-id (memoize (fn [_] (random-uuid))))
 

@@ -299,11 +299,12 @@
         (is (= 1 @done))))))
 
 (deftest caught-revocation-still-aborts
-  (let [tasks (lsa/chan client (generate-name) 4)
+  (let [tasks (doto (lsa/chan client (generate-name) 4) (lsa/put! {:id 1}))
+        task (doto (a/<!! tasks) (->> (lsa/nack! tasks)))
         done (create-atom 0)]
     (is (= :lockstep/delivery-revoked
            (catch-error-type (ls/dosync (swap! done inc)
-                                        (try (lsa/ack! tasks :never-taken)
+                                        (try (lsa/ack! tasks task)
                                              (catch Exception _ nil))))))
     (is (= 0 @done))))
 

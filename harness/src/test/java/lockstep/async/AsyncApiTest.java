@@ -17,7 +17,6 @@ class AsyncApiTest {
         "attempt",
         "check",
         "identity",
-        "batch",
         "late-reply",
         "queue",
         "order",

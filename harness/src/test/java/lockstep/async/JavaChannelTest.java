@@ -26,6 +26,7 @@ import lockstep.client.channel.DeliveryFailure;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ChannelHandle;
+import lockstep.handle.DeliveryHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
@@ -57,6 +58,26 @@ class JavaChannelTest {
   static void stopCluster() throws Exception {
     client.close();
     cluster.close();
+  }
+
+  @Test
+  void transactionAcknowledgesADeliveryOfASharedObject() throws Exception {
+    RemoteChannel<Object> channel = client.getChannels().openChannel("flags", BUFFER);
+    ChannelHandle handle = channel;
+    channel.put(true);
+    DeliveryHandle<Object> delivery = channel.take();
+
+    assertThatThrownBy(() -> client.transact(() -> handle.isHeld(true)))
+        .hasMessageContaining("identifies no delivery");
+    Object value =
+        client.transact(
+            () -> {
+              handle.acknowledge(delivery);
+              return delivery.getValue();
+            });
+
+    assertThat(value).isEqualTo(true);
+    assertThat(channel.getStatistics().heldCount()).isZero();
   }
 
   @Test

@@ -108,7 +108,14 @@ class LostShardTest {
         tasks.put(task);
       }
       ConsumerOptions options =
-          ConsumerOptions.DEFAULTS.withMaxAttempts(1).withErrorListener(errors::add);
+          ConsumerOptions.DEFAULTS
+              .withMaxAttempts(1)
+              .withDeadLetterHandler(
+                  delivery -> {
+                    finished.add("dead letter");
+                    return null;
+                  })
+              .withErrorListener(errors::add);
       try (ChannelConsumer unused =
           tasks.consume(
               delivery -> {

@@ -22,32 +22,14 @@ public sealed interface Evaluation {
       List<Write> writes, List<Integer> acknowledgedDeliveries, List<Put> puts, byte[] result)
       implements Evaluation {}
 
-  /**
-   * The transaction ends with no effect.
-   *
-   * @param isSpeculative whether the run guessed the result of a {@code held?}, which {@code
-   *     failure} reports to the client
-   */
-  record Failed(Result.Failed failure, boolean isSpeculative) implements Evaluation {
-    public Failed(Result.Failed failure) {
-      this(failure, false);
-    }
-  }
+  /** The transaction ends with no effect. */
+  record Failed(Result.Failed failure) implements Evaluation {}
 
   /**
    * The run used a key or a channel that the transaction does not hold. Besides that one, {@code
    * keys} may list others that the call is likely to use.
-   *
-   * @param checkReport present if the run missed nothing before it guessed the result of a {@code
-   *     held?}. The transaction ends with it if it cannot get the keys, which it may not need.
    */
-  record NeedsKeys(
-      List<ObjectName> keys, List<ObjectName> putChannels, Result.@Nullable Failed checkReport)
-      implements Evaluation {
-    public NeedsKeys(List<ObjectName> keys, List<ObjectName> putChannels) {
-      this(keys, putChannels, null);
-    }
-  }
+  record NeedsKeys(List<ObjectName> keys, List<ObjectName> putChannels) implements Evaluation {}
 
   /** The run was stopped at {@link TransactionInput#getTimeoutMillis}, with no effect. */
   record Expired() implements Evaluation {}

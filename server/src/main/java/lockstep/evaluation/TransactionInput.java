@@ -17,7 +17,7 @@ public interface TransactionInput {
   /** Returns the state of an available key, or null if no such object exists. */
   @Nullable StoredObject getObject(ObjectName name);
 
-  /** Returns the deliveries of {@link lockstep.protocol.Operation.Transact}, in order. */
+  /** Returns {@link lockstep.protocol.Operation.Transact#listAllDeliveries}. */
   List<DeliveryId> getDeliveries();
 
   /** Returns whether delivery {@code index} was acknowledged or given to another taker. */

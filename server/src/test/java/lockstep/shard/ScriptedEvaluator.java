@@ -115,9 +115,6 @@ final class ScriptedEvaluator implements Evaluator {
 
     List<ObjectName> guessedChannels = List.of();
 
-    /** {@link Evaluation.NeedsKeys#checkReport} of a run that misses a key, or null. */
-    Result.Failed checkReport;
-
     private final List<ObjectName> unreservedChannels = new ArrayList<>();
 
     private Run(Call call, TransactionInput input) {
@@ -205,7 +202,7 @@ final class ScriptedEvaluator implements Evaluator {
                 .distinct()
                 .toList();
         guessedChannels.forEach(input::getPutAccess);
-        throw new Abort(new Evaluation.NeedsKeys(keys, guessedChannels, checkReport));
+        throw new Abort(new Evaluation.NeedsKeys(keys, guessedChannels));
       }
       return writes.containsKey(name) ? writes.get(name).object() : input.getObject(name);
     }

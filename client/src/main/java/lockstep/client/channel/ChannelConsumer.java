@@ -14,7 +14,7 @@ import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
-import lockstep.client.runtime.ResultFuture;
+import lockstep.client.runtime.Waits;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveryId;
@@ -33,6 +33,8 @@ public final class ChannelConsumer implements Closeable {
   /** How long {@link #close} waits for a handler's future, which probably is the caller. */
   private static final long RESULT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
@@ -46,8 +48,8 @@ public final class ChannelConsumer implements Closeable {
   /** The values whose {@link Operation.StartAttempt} is in flight. They count as running. */
   private final Set<TakeOutcome.Taken> startingValues = new LinkedHashSet<>();
 
-  /** The deliveries whose handlers have started a thread or a stage that has called close. */
-  private final Set<Delivery<?>> closingDeliveries = new LinkedHashSet<>();
+  /** The handlers that have started a thread or a stage that has called close. */
+  private final Set<HandlerRun> closingRuns = new LinkedHashSet<>();
 
   private int runningCount;
   private int overdueCount;
@@ -78,10 +80,10 @@ public final class ChannelConsumer implements Closeable {
   }
 
   /**
-   * Stops taking, waits for the running handlers, and then for at most the client's timeout until
-   * the shard has settled their values. A handler that calls this does not wait. A thread or a
-   * stage that a handler has started waits only for a limited time for that handler, which may
-   * await it.
+   * Stops taking, and waits until the running handlers have ended and the shard has settled their
+   * values, but for at most the client's timeout: a handler or a listener may itself be waiting for
+   * the caller. Handlers that still run then continue, and {@link #getCompletion} tells their end.
+   * A handler or a listener that calls this does not wait.
    */
   @Override
   public void close() {
@@ -89,42 +91,38 @@ public final class ChannelConsumer implements Closeable {
     if (executor.ownsCurrentThread()) {
       return;
     }
-    Delivery<?> handled = CallerContext.captureContext().handledDelivery;
-    if (handled == null && ResultFuture.OWNER.get() instanceof Delivery<?> owner) {
-      handled = owner;
-    }
-    if (handled == null || awaitHandlerEnd(handled)) {
-      completion.join();
+    long deadlineNanos = System.nanoTime() + channel.channels.runtime.getTimeoutNanos();
+    HandlerRun run = HandlerRun.findCurrent();
+    if (run == null || !processor.equals(run.processor) || awaitHandlerEnd(run, deadlineNanos)) {
+      Waits.awaitUninterruptibly(completion, deadlineNanos - System.nanoTime());
     }
   }
 
-  /** Returns false if all other handlers have ended, and that of {@code handled} does not. */
-  private boolean awaitHandlerEnd(Delivery<?> handled) {
-    long startNanos = System.nanoTime();
-    while (isRunning(handled)) {
-      long timeoutNanos =
-          handled.isAwaitingResult
-              ? RESULT_GRACE_NANOS
-              : channel.channels.runtime.getTimeoutNanos();
-      if (!areAllHandlersClosing(handled)) {
-        startNanos = System.nanoTime();
-      } else if (System.nanoTime() - startNanos > timeoutNanos) {
+  /**
+   * Waits for the handler that has started the caller. Returns false if all others have ended, and
+   * it still awaits its result, which probably is the caller.
+   */
+  private boolean awaitHandlerEnd(HandlerRun run, long deadlineNanos) {
+    long graceStartNanos = System.nanoTime();
+    while (run.phase != HandlerRun.Phase.ENDED && deadlineNanos - System.nanoTime() > 0) {
+      if (!areAllHandlersClosing(run)) {
+        graceStartNanos = System.nanoTime();
+      } else if (run.phase == HandlerRun.Phase.AWAITING_RESULT
+          && System.nanoTime() - graceStartNanos > RESULT_GRACE_NANOS) {
         return false;
       }
-      new CompletableFuture<>().completeOnTimeout(true, 5, TimeUnit.MILLISECONDS).join();
+      if (Waits.awaitUninterruptibly(completion, CLOSE_POLL_NANOS)) {
+        break;
+      }
     }
     return true;
   }
 
-  private boolean isRunning(Delivery<?> handled) {
-    return processor.equals(handled.runningProcessor) && !handled.isTimedOut;
-  }
-
-  /** Counts the handler of {@code handled} as closing from now on. */
-  private synchronized boolean areAllHandlersClosing(Delivery<?> handled) {
-    closingDeliveries.add(handled);
-    closingDeliveries.removeIf(delivery -> !isRunning(delivery));
-    return runningCount <= closingDeliveries.size();
+  /** Counts {@code run} as closing from now on. */
+  private synchronized boolean areAllHandlersClosing(HandlerRun run) {
+    closingRuns.add(run);
+    closingRuns.removeIf(closing -> closing.phase == HandlerRun.Phase.ENDED);
+    return runningCount <= closingRuns.size();
   }
 
   void handleClientClose() {
@@ -136,12 +134,12 @@ public final class ChannelConsumer implements Closeable {
   public synchronized void stop() {
     if (!isStopping) {
       isStopping = true;
-      // Prefetched values go back first, or another take could get a later one that is under way.
+      // The takes end first, or they would get the values that go back.
+      List.copyOf(takes).forEach(PendingTake::cancel);
       List<TakeOutcome.Taken> unstartedValues = List.copyOf(startingValues);
       startingValues.clear();
       unstartedValues.forEach(this::cancelAttempt);
       advance();
-      List.copyOf(takes).forEach(PendingTake::cancel);
     }
   }
 
@@ -171,7 +169,8 @@ public final class ChannelConsumer implements Closeable {
       takes.add(take);
       take.request = channel.startTake(outcome -> handleTake(take, outcome));
     }
-    boolean isIdle = takes.isEmpty() && runningCount + settlingCount == 0;
+    // A cancelled take ends only with its shard's answer. A value that it still gets goes back.
+    boolean isIdle = (isStopping || takes.isEmpty()) && runningCount + settlingCount == 0;
     if (isIdle && (isStopping || concurrency > 0)) {
       end();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {

@@ -53,7 +53,7 @@ public final class ChannelPort {
     if (delivery == null) {
       restart.run();
     } else {
-      callback.handleResult(delivery.getValue());
+      callback.handleResult(delivery.toPortValue());
     }
   }
 
@@ -67,15 +67,14 @@ public final class ChannelPort {
       }
       Delivery<?> delivery = decodeOrSkip(channel, taken);
       if (delivery != null) {
-        channel.channels.getHeldDeliveries().assignToCallingThread(delivery);
-        return delivery.getValue();
+        return delivery.toPortValue();
       }
     }
   }
 
   private static @Nullable Object acceptValue(RemoteChannel<?> channel, TakeOutcome outcome) {
     Delivery<?> delivery = channel.accept(outcome);
-    return delivery == null ? null : delivery.getValue();
+    return delivery == null ? null : delivery.toPortValue();
   }
 
   /** Returns null, after reporting the error, for a value that this process cannot decode. */
@@ -93,7 +92,7 @@ public final class ChannelPort {
   /** Takes without waiting for a value; returns null if there is none. */
   public static @Nullable Completed poll(RemoteChannel<?> channel) {
     Delivery<?> delivery = channel.poll();
-    return delivery == null ? null : new Completed(delivery.getValue());
+    return delivery == null ? null : new Completed(delivery.toPortValue());
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
+import lockstep.client.delivery.HeldDeliveries;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.CallEncoder;
 import lockstep.handle.Store;
@@ -23,7 +24,6 @@ public final class Channels {
   final CallEncoder encoder;
   final boolean doHandlersFailFast;
   final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
-  final Object token = new Object();
 
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;
@@ -36,13 +36,14 @@ public final class Channels {
     this.runtime = runtime;
     this.core = runtime.getCore();
     this.store = store;
-    this.heldDeliveries = new HeldDeliveries(token, core);
+    this.heldDeliveries = new HeldDeliveries(core);
     this.orderedExecutor = new OrderedExecutor(runtime.getPortExecutor());
   }
 
   /** Returns a handle, with no I/O. A channel that does not exist behaves as a closed one. */
   public <T> RemoteChannel<T> getChannel(ObjectName name) {
-    return new RemoteChannel<>(this, name, new ChannelWriter(this, name, null), false);
+    return new RemoteChannel<>(
+        this, name, new ChannelWriter(this, name, null), RemoteChannel.TakeMode.VALUES);
   }
 
   /**
@@ -69,7 +70,7 @@ public final class Channels {
     return channel;
   }
 
-  public HeldDeliveries getHeldDeliveries() {
+  HeldDeliveries getHeldDeliveries() {
     return heldDeliveries;
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param concurrency the most values that are handled at once
  * @param prefetch further values to hold, so that a free handler needs no round trip
  * @param maxAttempts attempts on one value after which a failure goes to {@code deadLetter}
- * @param deadLetter handles a value that has used up its attempts; if null, it is discarded
+ * @param deadLetter handles a value that has used up its attempts; required if those are limited
  * @param retryDelay the time for which the shard withholds a failed value; it doubles with each
  *     delivery
  * @param errorListener gets each exception of a handler, and each failure of the consumer itself

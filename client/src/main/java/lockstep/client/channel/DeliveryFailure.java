@@ -4,8 +4,11 @@ import java.util.Objects;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.StoredFailure;
 import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why a consumer gave up on a value.
@@ -18,6 +21,12 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
   private static final int MAX_ERROR_BYTES = 32 << 10;
   private static final int MAX_SUMMARY_LENGTH = 1024;
 
+  /** Returns the encoded failure that is stored with {@code delivered}, or null. */
+  static byte @Nullable [] parseFailure(DeliveredValue delivered, RemoteChannel<?> channel) {
+    byte[] stored = Envelope.parse(delivered.value()).failure();
+    return stored == null ? null : expandFailure(stored, channel);
+  }
+
   static DeliveryFailure decode(byte[] bytes, ClientRuntime runtime) {
     StoredFailure stored = StoredFailure.decode(bytes);
     Throwable error = (Throwable) Objects.requireNonNull(runtime.decodeValue(stored.error()));
@@ -27,7 +36,7 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
   /**
    * Returns {@code bytes}, or a complete failure if the shard of {@code channel} abbreviated it.
    */
-  static byte[] expandFailure(byte[] bytes, RemoteChannel<?> channel) {
+  private static byte[] expandFailure(byte[] bytes, RemoteChannel<?> channel) {
     try {
       StoredFailure stored = StoredFailure.decode(bytes);
       if (!stored.isAbbreviated()) {

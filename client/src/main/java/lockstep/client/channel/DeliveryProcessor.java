@@ -7,6 +7,8 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import lockstep.client.delivery.DeliveryLease;
+import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ResultFuture;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.handle.ErrorType;
@@ -40,7 +42,7 @@ final class DeliveryProcessor<T> {
   final OutageBackoff outageBackoff = new OutageBackoff();
 
   private final RemoteChannel<T> channel;
-  private final HeldDeliveries held;
+
   private final DeliveryHandler<T> handler;
   private final ConsumerOptions options;
   private final DeadLetterGate deadLetterGate;
@@ -48,7 +50,7 @@ final class DeliveryProcessor<T> {
 
   DeliveryProcessor(RemoteChannel<T> channel, DeliveryHandler<T> handler, ConsumerOptions options) {
     this.channel = channel;
-    held = channel.channels.getHeldDeliveries();
+
     this.handler = handler;
     this.options = options;
     deadLetterGate = new DeadLetterGate(channel.channels.core);
@@ -56,7 +58,12 @@ final class DeliveryProcessor<T> {
         options.timeout() == null
             ? null
             : new HandlerTimer(channel.channels.core, options.timeout());
-    if (channel.hasSameName(options.findDeadLetterChannel())) {
+    if (options.maxAttempts() != Integer.MAX_VALUE && options.deadLetter() == null) {
+      throw new IllegalArgumentException(
+          "max-attempts requires a dead-letter channel for the values of "
+              + channel
+              + " that use up their attempts; to discard them, pass a channel with a dropping buffer");
+    } else if (channel.hasSameName(options.findDeadLetterChannel())) {
       throw new IllegalArgumentException(
           channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
     }
@@ -91,31 +98,32 @@ final class DeliveryProcessor<T> {
       if (taken.epoch().hasEnded()) {
         progress.finish(Verdict.SETTLED, null);
         return;
-      } else if (attemptNumber > options.maxAttempts() && options.deadLetter() != null) {
-        // Earlier attempts ended with their takers, which this value may have brought down. A
-        // handler may never have run in them, so without a dead-letter target it runs now.
+      } else if (attemptNumber > options.maxAttempts()) {
+        // Earlier attempts ended with their takers, which this value may have brought down, or with
+        // a nack.
         giveUp(null);
         return;
       }
-      Delivery<T> delivery = decodeOrFail(this::failAttempt);
+      Delivery<T> delivery = decodeOrFail(null, this::failAttempt);
       if (delivery == null) {
         return;
       }
-      delivery.discardsOnNack =
-          attemptNumber >= options.maxAttempts()
-              && options.deadLetter() == null
-              && !delivery.getId().isPromised();
       if (timer == null) {
-        run(handler, delivery, executor, error -> endHandler(delivery, error));
+        runHandler(
+            handler,
+            delivery,
+            new HandlerRun(DeliveryProcessor.this),
+            error -> endHandler(delivery, error));
       } else {
         runWithTimeout(timer, delivery);
       }
     }
 
     /** Returns a new copy of the value, or reports the error and passes it to {@code onFailure}. */
-    private @Nullable Delivery<T> decodeOrFail(Consumer<Throwable> onFailure) {
+    private @Nullable Delivery<T> decodeOrFail(
+        byte @Nullable [] failure, Consumer<Throwable> onFailure) {
       try {
-        return channel.createDelivery(taken, /* isHandled= */ true);
+        return Deliveries.createDelivery(channel, taken, failure, /* isHandled= */ true);
       } catch (Throwable e) {
         reportError(e);
         onFailure.accept(e);
@@ -124,16 +132,18 @@ final class DeliveryProcessor<T> {
     }
 
     private void runWithTimeout(HandlerTimer handlerTimer, Delivery<T> delivery) {
+      HandlerRun run = new HandlerRun(DeliveryProcessor.this);
       Runnable timeoutAction =
           () -> {
+            run.markEnded();
             progress.addOverdueHandlers(1);
-            continueAfter(held.markTimedOut(delivery), unused -> handleTimeout(delivery));
+            continueAfter(delivery.getLease().reclaim(), () -> handleTimeout(delivery));
           };
       handlerTimer.startTimeout(timeoutAction, executor);
-      run(
+      runHandler(
           handler,
           delivery,
-          executor,
+          run,
           error -> {
             if (handlerTimer.cancelTimeout(timeoutAction)) {
               endHandler(delivery, error);
@@ -147,15 +157,14 @@ final class DeliveryProcessor<T> {
     }
 
     /** Runs {@code step} after {@code future}, and lets other handlers start meanwhile. */
-    private <V extends @Nullable Object> void continueAfter(
-        CompletableFuture<V> future, Consumer<V> step) {
+    private void continueAfter(CompletableFuture<?> future, Runnable step) {
       if (!future.isDone()) {
         progress.releaseSlot();
       }
-      var unused = future.thenAccept(value -> executor.execute(() -> step.accept(value)));
+      var unused = future.thenRun(() -> executor.execute(step));
     }
 
-    /** Fails the attempt with a copy of {@code delivery}, on which no claim is left. */
+    /** Fails the attempt with a copy of {@code delivery}, on which no pin is left. */
     private void handleTimeout(Delivery<T> delivery) {
       Throwable error =
           new TimeoutException(
@@ -164,23 +173,25 @@ final class DeliveryProcessor<T> {
                   + " has exceeded its timeout of "
                   + Objects.requireNonNull(options.timeout()).toMillis()
                   + " ms");
-      if (delivery.isSettledByCaller || taken.epoch().hasEnded()) {
+      if (delivery.getLease().getState() == DeliveryState.SETTLED || taken.epoch().hasEnded()) {
         reportError(error);
-        decide(delivery, error, this::failAttempt);
+        progress.finish(Verdict.SETTLED, null);
         return;
       }
-      Delivery<T> copy = decodeOrFail(this::failAttempt);
+      Delivery<T> copy = decodeOrFail(null, this::failAttempt);
       if (copy != null) {
-        held.markHandlerEnded(copy);
+
         endHandler(copy, error);
       }
     }
 
     private void endHandler(Delivery<T> delivery, @Nullable Throwable error) {
-      if (error != null && !delivery.isSettled && OutageBackoff.isCausedByOutage(error)) {
+      if (error != null
+          && delivery.getLease().getState() == DeliveryState.HELD
+          && OutageBackoff.isCausedByOutage(error)) {
         reportOutage(error);
       } else if (error != null) {
-        reportFailure(delivery, error, attemptNumber);
+        reportFailure(createContext(delivery), error, attemptNumber);
       }
       decide(delivery, error, this::failAttempt);
     }
@@ -191,16 +202,12 @@ final class DeliveryProcessor<T> {
      */
     private void decide(
         Delivery<T> delivery, @Nullable Throwable error, Consumer<Throwable> onFailure) {
-      CompletableFuture<@Nullable Throwable> laterOutcome = held.endAttempt(delivery, error);
-      if (laterOutcome != null) {
-        continueAfter(laterOutcome, laterError -> decide(delivery, laterError, onFailure));
-      } else if (delivery.isDiscarded) {
-        executor.execute(
-            () -> {
-              reportDiscard();
-              progress.finish(Verdict.SETTLED, null);
-            });
-      } else if (delivery.isSettledByCaller || delivery.isKnownRevoked) {
+      DeliveryLease lease = delivery.getLease();
+      CompletableFuture<?> unpinned = lease.endAttempt(error == null);
+      if (unpinned != null) {
+        continueAfter(unpinned, () -> decide(delivery, error, onFailure));
+      } else if (lease.getState() == DeliveryState.SETTLED
+          || lease.getState() == DeliveryState.REVOKED) {
         progress.finish(Verdict.SETTLED, null);
       } else if (error == null) {
         progress.finish(Verdict.ACKNOWLEDGE, null);
@@ -221,12 +228,7 @@ final class DeliveryProcessor<T> {
 
     /** {@code error} is null if the last attempt was an earlier delivery. */
     private void giveUp(@Nullable Throwable error) {
-      DeliveryHandler<Object> deadLetter = options.deadLetter();
-      if (deadLetter == null) {
-        reportDiscard();
-        progress.finish(Verdict.ACKNOWLEDGE, null);
-        return;
-      }
+      DeliveryHandler<Object> deadLetter = Objects.requireNonNull(options.deadLetter());
       byte[] storedFailure = error == null ? findStoredFailure() : null;
       byte[] failure = storedFailure != null ? storedFailure : encodeFailure(error);
       byte[] newFailure = storedFailure != null ? null : failure;
@@ -257,6 +259,46 @@ final class DeliveryProcessor<T> {
       }
     }
 
+    private HandlerContext createContext(Delivery<?> delivery) {
+      return new HandlerContext(delivery, taken.delivered().value());
+    }
+
+    /** Gives {@code receiver} the exception of {@code deliveryHandler}, or null. */
+    private <V> void runHandler(
+        DeliveryHandler<V> deliveryHandler,
+        Delivery<V> delivery,
+        HandlerRun run,
+        Consumer<@Nullable Throwable> receiver) {
+      CompletionStage<?> stage = null;
+      Throwable thrown = null;
+      HandlerContext.setCurrent(createContext(delivery));
+      ResultFuture.OWNER.set(run);
+      try {
+        stage = deliveryHandler.handle(delivery);
+      } catch (Throwable e) {
+        thrown = e;
+      } finally {
+        ResultFuture.OWNER.set(null);
+        HandlerContext.setCurrent(null);
+      }
+      if (stage == null) {
+        run.markEnded();
+        receiver.accept(unwrapError(thrown));
+        return;
+      }
+      run.markAwaitingResult();
+      var unused =
+          stage.whenComplete(
+              (result, error) -> {
+                run.markEnded();
+                if (error == null) {
+                  receiver.accept(null);
+                } else {
+                  executor.execute(() -> receiver.accept(unwrapError(error)));
+                }
+              });
+    }
+
     private boolean checkMovable(RemoteChannel<?> target) {
       try {
         DeadLetters.requireMovable(channel, taken.delivered(), target);
@@ -265,17 +307,6 @@ final class DeliveryProcessor<T> {
         reportError(e);
         return false;
       }
-    }
-
-    private void reportDiscard() {
-      reportError(
-          new IllegalStateException(
-              "value "
-                  + taken.delivered().id().valueId()
-                  + " of "
-                  + channel
-                  + " has used up max-attempts, so the value is discarded; set a dead-letter"
-                  + " channel to keep such values"));
     }
 
     private void moveToChannel(
@@ -302,16 +333,16 @@ final class DeliveryProcessor<T> {
         byte[] failure,
         DeadLetterGate.Move move,
         Consumer<Throwable> onFailure) {
-      Delivery<T> copy = decodeOrFail(onFailure);
+      Delivery<T> copy = decodeOrFail(failure, onFailure);
       if (copy == null) {
         move.finish(/* hasSucceeded= */ false);
         return;
       }
-      copy.failure = failure;
-      run(
+
+      runHandler(
           deadLetter,
           (Delivery<Object>) copy,
-          executor,
+          new HandlerRun(DeliveryProcessor.this),
           error -> {
             endMove(move, error);
             decide(copy, error, onFailure);
@@ -329,7 +360,7 @@ final class DeliveryProcessor<T> {
 
     /** Returns the failure that an earlier, refused move has stored with the value. */
     private byte @Nullable [] findStoredFailure() {
-      byte[] stored = Delivery.parseFailure(taken.delivered(), channel);
+      byte[] stored = DeliveryFailure.parseFailure(taken.delivered(), channel);
       return stored != null && DeliveryFailure.isFromChannel(stored, channel) ? stored : null;
     }
 
@@ -357,44 +388,6 @@ final class DeliveryProcessor<T> {
             + " until it accepts them");
   }
 
-  /** Gives {@code receiver} the exception of {@code deliveryHandler}, or null. */
-  private <V> void run(
-      DeliveryHandler<V> deliveryHandler,
-      Delivery<V> delivery,
-      Executor executor,
-      Consumer<@Nullable Throwable> receiver) {
-    CompletionStage<?> stage = null;
-    Throwable thrown = null;
-    delivery.runningProcessor = this;
-    CallerContext.ThreadState thread = CallerContext.getThreadState();
-    thread.handledDelivery = delivery;
-    ResultFuture.OWNER.set(delivery);
-    try {
-      stage = deliveryHandler.handle(delivery);
-    } catch (Throwable e) {
-      thrown = e;
-    } finally {
-      ResultFuture.OWNER.set(null);
-      thread.handledDelivery = null;
-    }
-    if (stage == null) {
-      held.markHandlerEnded(delivery);
-      receiver.accept(unwrapError(thrown));
-      return;
-    }
-    delivery.isAwaitingResult = true;
-    var unused =
-        stage.whenComplete(
-            (result, error) -> {
-              held.markHandlerEnded(delivery);
-              if (error == null) {
-                receiver.accept(null);
-              } else {
-                executor.execute(() -> receiver.accept(unwrapError(error)));
-              }
-            });
-  }
-
   /** Reports only the first {@code error} of each outage. */
   private void reportOutage(Throwable error) {
     if (outageBackoff.recordRefusal(System.nanoTime())) {
@@ -408,21 +401,20 @@ final class DeliveryProcessor<T> {
         : error;
   }
 
-  private void reportFailure(Delivery<T> delivery, Throwable error, int attemptNumber) {
+  private void reportFailure(HandlerContext context, Throwable error, int attemptNumber) {
     FailureListener listener = options.failureListener();
     if (listener == null
         || !options.errorListener().equals(ConsumerOptions.DEFAULTS.errorListener())) {
       reportError(error);
     }
     if (listener != null) {
-      CallerContext.ThreadState thread = CallerContext.getThreadState();
-      thread.handledDelivery = delivery;
+      HandlerContext.setCurrent(context);
       try {
-        listener.handleFailure(delivery.getValue(), error, attemptNumber);
+        listener.handleFailure(context.delivery().getValue(), error, attemptNumber);
       } catch (Throwable e) {
         reportError(e);
       } finally {
-        thread.handledDelivery = null;
+        HandlerContext.setCurrent(null);
       }
     }
   }

@@ -37,7 +37,8 @@ final class HandlerPool implements Executor {
     try {
       return createDaemonThread(factory, task);
     } catch (RuntimeException e) {
-      UncaughtErrors.reportError(e);
+      // The caller may be the event loop, or hold the consumer's monitor.
+      SHARED_WORKERS.execute(() -> UncaughtErrors.reportError(e));
       return createDaemonThread(DEFAULT_FACTORY, task);
     }
   }

@@ -1,15 +1,9 @@
 package lockstep.client.channel;
 
 import clojure.lang.IFn;
-import clojure.lang.Keyword;
-import clojure.lang.Util;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -20,10 +14,11 @@ import lockstep.client.core.Cancellable;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.ResultHandler;
+import lockstep.client.delivery.DeliveryLease;
+import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
-import lockstep.function.DeliveredValues;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -32,16 +27,13 @@ import lockstep.handle.PutOptions;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelStatistics;
-import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
-import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,31 +47,44 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Keeps a value that this client cannot decode from blocking the values behind it. */
   private static final Duration UNDECODABLE_VALUE_DELAY = Duration.ofSeconds(5);
 
-  /** No shared container, string or number has a longer encoding. */
-  private static final int MAX_SHARED_CONSTANT_BYTES = 8;
+  /** What a take through a handle yields, and who acknowledges it. */
+  enum TakeMode {
+    VALUES,
+    AUTO_ACK,
+    DELIVERIES
+  }
 
   final Channels channels;
   final ChannelWriter writer;
   private final ObjectName name;
-  private final boolean isAutoAck;
-  private volatile boolean isPromise;
+  private final TakeMode takeMode;
+  volatile boolean isPromise;
 
-  RemoteChannel(Channels channels, ObjectName name, ChannelWriter writer, boolean isAutoAck) {
+  RemoteChannel(Channels channels, ObjectName name, ChannelWriter writer, TakeMode takeMode) {
     this.channels = channels;
     this.name = name;
-    this.isAutoAck = isAutoAck;
+    this.takeMode = takeMode;
     this.writer = writer;
   }
 
   /** Returns a handle that acknowledges each value as it is taken. A crash can lose the value. */
   @Override
   public RemoteChannel<T> withAutoAck() {
-    return new RemoteChannel<>(channels, name, writer, true);
+    return new RemoteChannel<>(channels, name, writer, TakeMode.AUTO_ACK);
+  }
+
+  /** Returns a handle whose core.async takes yield the {@link Delivery} in place of its value. */
+  public RemoteChannel<T> withDeliveries() {
+    return new RemoteChannel<>(channels, name, writer, TakeMode.DELIVERIES);
+  }
+
+  boolean yieldsDeliveries() {
+    return takeMode == TakeMode.DELIVERIES;
   }
 
   @Override
   public boolean isAutoAck() {
-    return isAutoAck;
+    return takeMode == TakeMode.AUTO_ACK;
   }
 
   /** Returns whether this handle has found its channel to be a promise channel. */
@@ -97,7 +102,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   public RemoteChannel<T> withTransducer(IFn transducer, @Nullable IFn exceptionHandler) {
     ChannelWriter transducing =
         new ChannelWriter(channels, name, new PutTransducer(transducer, exceptionHandler));
-    return new RemoteChannel<>(channels, name, transducing, isAutoAck);
+    return new RemoteChannel<>(channels, name, transducing, takeMode);
   }
 
   @Override
@@ -147,11 +152,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
   @Override
   public void delete() {
     // A later delivery may belong to a channel that has been created again.
-    HeldDeliveries held = channels.getHeldDeliveries();
-    List<Delivery<?>> deliveries = held.listDeliveries(name);
+    List<DeliveryLease> leases = channels.getHeldDeliveries().listLeases(name);
     Function<Result, @Nullable Void> decoder =
         result -> {
-          deliveries.forEach(held::dropUnlessClaimed);
+          leases.forEach(DeliveryLease::revokeUnlessPinned);
           return null;
         };
     execute(new Operation.DeleteChannel(name), "deleting ", decoder);
@@ -236,7 +240,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * that no value is under way.
    */
   public @Nullable Delivery<T> take(Duration timeout) throws InterruptedException {
-    return channels.getHeldDeliveries().assignToCallingThread(accept(awaitTake(timeout)));
+    return accept(awaitTake(timeout));
   }
 
   /** Throws if the client is closed, or has no memory for a further take. */
@@ -290,10 +294,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
-    return channels.getHeldDeliveries().assignToCallingThread(pollWithoutTaker());
-  }
-
-  @Nullable Delivery<T> pollWithoutTaker() {
     LocalTransaction.checkClusterAccess(this);
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     channels.core.poll(
@@ -317,68 +317,16 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
   }
 
-  /** Records that {@code alts!!} returns {@code value} from this channel to the calling thread. */
-  public void assignToCallingThread(Object value) {
-    if (!isAutoAck) {
-      channels.getHeldDeliveries().assignValueToCallingThread(this, value);
-    }
-  }
-
   Delivery<T> decode(TakeOutcome.Taken taken) {
-    return acknowledgeIfAutoAck(createDelivery(taken, /* isHandled= */ false));
+    return acknowledgeIfAutoAck(
+        Deliveries.createDelivery(this, taken, null, /* isHandled= */ false));
   }
 
   Delivery<T> acknowledgeIfAutoAck(Delivery<T> delivery) {
-    if (isAutoAck && !delivery.getId().isPromised()) {
+    if (isAutoAck() && !delivery.getId().isPromised()) {
       submitUnanswered(new Operation.Ack(delivery.getId()));
     }
     return delivery;
-  }
-
-  /** Decodes {@code taken}. With {@code isHandled}, it is for a consumer's handler. */
-  Delivery<T> createDelivery(TakeOutcome.Taken taken, boolean isHandled) {
-    DeliveredValue delivered = taken.delivered();
-    byte[] encoded = Envelope.unwrapValue(delivered.value());
-    ValueCodec.MeasuredValue decoded = channels.runtime.decodeAndMeasure(encoded);
-    Object value =
-        DeliveredValues.copyCachedNumber(
-            Objects.requireNonNull(decoded.value(), "a channel value is nil"));
-    Delivery<T> delivery =
-        new Delivery<>(
-            this, delivered, taken.epoch(), Handles.castValue(value), decoded.heapBytes());
-    delivery.isHandled = isHandled;
-    delivery.isHandlerRunning = isHandled;
-    isPromise = delivered.id().isPromised();
-    if (delivered.id().isPromised()) {
-      delivery.isSettled = true;
-      delivery.isSettledByCaller = true;
-    } else if (isAutoAck) {
-      delivery.isSettled = true;
-    } else {
-      delivery.hasUniqueValue = !isSharedInstance(value, encoded);
-      channels.getHeldDeliveries().add(delivery);
-    }
-    return delivery;
-  }
-
-  /** Returns whether each decoding of {@code encoded} gives this very {@code value}. */
-  private boolean isSharedInstance(Object value, byte[] encoded) {
-    return value instanceof Keyword
-        || value instanceof Enum
-        || ((encoded.length <= MAX_SHARED_CONSTANT_BYTES || mayBeCached(value))
-            && Util.identical(value, channels.runtime.decodeValue(encoded)));
-  }
-
-  /** The JDK caches scalars of any size, such as a {@code Locale} or a whole hour. */
-  private static boolean mayBeCached(Object value) {
-    return !(value instanceof Map
-        || value instanceof Collection
-        || value instanceof String
-        || value instanceof Number
-        || value instanceof Record
-        || value instanceof Throwable
-        || value instanceof Optional
-        || value.getClass().isArray());
   }
 
   /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */
@@ -387,10 +335,6 @@ public final class RemoteChannel<T> implements ChannelHandle {
         operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
   }
 
-  /**
-   * Acknowledges the held delivery of {@code value} itself, else of an equal value: the caller's
-   * own, or the oldest.
-   */
   @Override
   public void acknowledge(@Nullable Object value) {
     settle(value, Operation.Ack::new).await();
@@ -414,53 +358,48 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private PendingResult<@Nullable Void> settle(
       @Nullable Object value, Function<DeliveryId, Operation> operationFactory) {
     LocalTransaction.checkClusterAccess(this);
-    HeldDeliveries held = channels.getHeldDeliveries();
-    CallerContext caller = CallerContext.captureContext();
-    Delivery<?> delivery = held.claim(this, value, caller, Set.of(), /* isCheck= */ false);
-    if (delivery != null && !delivery.isPlaceholder()) {
-      return delivery.settle(
-          operationFactory.apply(delivery.getId()),
-          () -> held.ownsOtherDelivery(delivery, value, caller));
+    DeliveryLease lease = Settlements.selectLease(this, value);
+    if (lease == null) {
+      PendingResult<@Nullable Void> pending = channels.runtime.createPendingResult();
+      pending.complete(() -> null);
+      return pending;
     }
-    PendingResult<@Nullable Void> pending = channels.runtime.createPendingResult();
-    pending.complete(
-        () -> {
-          if (!isPromise) {
-            throw createNotHeldException();
-          }
-          return null;
-        });
-    return pending;
+    return Settlements.settle(this, lease, operationFactory.apply(lease.getId()));
   }
 
   @Override
   public boolean isHeld(@Nullable Object value) {
     LocalTransaction.checkClusterAccess(this);
-    return value != null && channels.getHeldDeliveries().isHeld(this, value);
+    DeliveryLease lease = Settlements.selectLease(this, value);
+    return lease != null && Settlements.isHeld(this, lease);
   }
 
-  /** Returns the delivery that {@link #acknowledge} would select. */
-  public Delivery<?> getDelivery(@Nullable Object value) {
-    Delivery<?> delivery = channels.getHeldDeliveries().find(this, value);
-    if (delivery == null || delivery.isSettled) {
-      throw createNotHeldException();
+  /** Returns the held delivery that {@link #acknowledge} would finish. */
+  public Delivery<?> getDelivery(Object value) {
+    DeliveryLease lease = Settlements.selectLease(this, value);
+    if (lease == null) {
+      throw new LockstepException(
+          ErrorType.DELIVERY_REVOKED, "a taker does not hold the value of promise " + this);
+    } else if (lease.getState() != DeliveryState.HELD) {
+      throw Settlements.createNotHeldException(this, lease);
     }
-    return delivery;
+    return value instanceof Delivery<?> delivery
+        ? delivery
+        : new Delivery<>(this, lease, Handles.castValue(value));
   }
 
-  private LockstepException createNotHeldException() {
-    return new LockstepException(
-        ErrorType.DELIVERY_REVOKED,
-        "this client holds no delivery of that value from "
-            + this
-            + ": it was already acknowledged, given back or redelivered; pass the value as it"
-            + " was taken, once, on the client that took it");
+  /**
+   * Returns whether {@code lease} is of this channel. Any client of the cluster may have taken it.
+   */
+  public boolean isSourceOf(DeliveryLease lease) {
+    return name.equals(lease.getId().channel())
+        && lease.getDetails().clusterId() == channels.core.getClusterId();
   }
 
   /** Runs {@code handler} on the channel's values until the result is closed. */
   public ChannelConsumer consume(DeliveryHandler<T> handler, ConsumerOptions options) {
     LocalTransaction.checkClusterAccess(this);
-    if (isAutoAck) {
+    if (isAutoAck()) {
       throw new IllegalArgumentException(
           "consume acknowledges by itself; pass a handle to " + this + " without auto-ack");
     }

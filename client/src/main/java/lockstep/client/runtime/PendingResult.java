@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,7 @@ public final class PendingResult<T extends @Nullable Object> {
         completion.get();
       } catch (InterruptedException e) {
         onGracePeriodStart.run();
-        if (!awaitGracePeriod()) {
+        if (!Waits.awaitUninterruptibly(completion, INTERRUPT_GRACE_NANOS)) {
           onInterrupt.run();
         }
         Thread.currentThread().interrupt();
@@ -74,22 +73,6 @@ public final class PendingResult<T extends @Nullable Object> {
       }
     }
     return completion.join().get();
-  }
-
-  /** Returns whether the operation has ended. Further interrupts do not shorten the wait. */
-  private boolean awaitGracePeriod() {
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        completion.get(
-            INTERRUPT_GRACE_NANOS - (System.nanoTime() - startNanos), TimeUnit.NANOSECONDS);
-        return true;
-      } catch (InterruptedException expected) {
-        // The caller sets the interrupt status again.
-      } catch (ExecutionException | TimeoutException e) {
-        return false;
-      }
-    }
   }
 
   /** Returns a future that completes off the event loop. Cancelling it does not undo anything. */

@@ -29,16 +29,4 @@ final class ClockRecording {
     }
     return samples[sampleIndex];
   }
-
-  synchronized long[] getSamples() {
-    return Arrays.copyOf(samples, sampleCount);
-  }
-
-  /** Starts from the samples of an earlier submission, unless this recording has as many. */
-  synchronized void adoptSamples(long[] earlierSamples) {
-    if (earlierSamples.length > sampleCount) {
-      samples = earlierSamples.clone();
-      sampleCount = samples.length;
-    }
-  }
 }

@@ -71,15 +71,6 @@ public final class RunEnvironment {
     identityHashes = null;
   }
 
-  /** Returns the samples that a further submission passes to {@link #adoptClockSamples}. */
-  public long[] getClockSamples() {
-    return getCallState().clock().getSamples();
-  }
-
-  public void adoptClockSamples(long[] samples) {
-    getCallState().clock().adoptSamples(samples);
-  }
-
   /** Returns why a further run could differ from this one, with the fix, or null. */
   public @Nullable String getUnrepeatableOperation() {
     return unrepeatableOperation;

@@ -195,11 +195,9 @@ public final class IsolatedEvaluator implements Evaluator {
           FailureKind.LIMIT_EXCEEDED,
           "The code of the function and of its objects' validators is too large to be loaded together. Refer to less data in them, or give the servers a larger heap.");
     }
-    // A run that lacks a key, a bundle or a delivery continues on guesses, so its violations do
-    // not count.
+    // A run that lacks a key or a bundle continues on guesses, so its violations do not count.
     if (evaluation instanceof Evaluation.NeedsBundle
-        || evaluation instanceof Evaluation.NeedsKeys
-        || (evaluation instanceof Evaluation.Failed failed && failed.isSpeculative())) {
+        || evaluation instanceof Evaluation.NeedsKeys) {
       run.unloadModifiedBundles();
       return unrepeatableOperation != null && evaluation instanceof Evaluation.NeedsKeys
           ? createFailure(

@@ -31,6 +31,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.protocol.TransactionCall;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
@@ -46,8 +47,9 @@ final class Transaction {
   private final CallRuntime runtime;
   private final WorkingSet workingSet;
 
-  /** Present from the start of a dosync. */
-  private @Nullable ChannelEffects channelEffects;
+  // Present from the start of a dosync.
+  private @Nullable PutEffects putEffects;
+  private @Nullable DeliveryEffects deliveryEffects;
 
   private @Nullable OutputBuffer outputs;
   private boolean isInDosync;
@@ -61,15 +63,18 @@ final class Transaction {
   }
 
   /** Runs {@code call}. {@link #findOverridingOutcome} takes precedence. */
-  Evaluation run(DecodedCall call) throws Exception {
+  Evaluation run(DecodedCall call, TransactionCall deliveryTable) throws Exception {
     @Nullable Object[] values = call.values();
     Procedure procedure = Procedure.fromCallValues(values);
     @Nullable Object[] arguments = Procedure.getArguments(values);
     Object result;
-    if (procedure == Procedure.DOSYNC) {
-      result = runDosync(arguments, call.markedValues());
-    } else if (procedure == Procedure.MOVE_DELIVERY) {
-      result = moveDelivery(arguments);
+    if (procedure == Procedure.DOSYNC || procedure == Procedure.MOVE_DELIVERY) {
+      putEffects = new PutEffects(input, runtime);
+      deliveryEffects = new DeliveryEffects(input, runtime, deliveryTable, call);
+      result =
+          procedure == Procedure.DOSYNC
+              ? runDosync(arguments)
+              : moveDelivery(arguments, putEffects, deliveryEffects);
     } else if (values[Procedure.TARGET_INDEX] instanceof ReferenceHandle<?> target) {
       result = execute(procedure, target, arguments);
     } else {
@@ -89,50 +94,33 @@ final class Transaction {
   /** Returns the outcome that holds whatever the run returned or threw, if there is one. */
   @Nullable Evaluation findOverridingOutcome() {
     List<ObjectName> missingKeys = workingSet.getMissingKeys();
-    List<ObjectName> channels =
-        channelEffects == null ? List.of() : channelEffects.unreservedChannels;
-    Result.Failed requeueReport =
-        channelEffects != null && missingKeys.isEmpty() && !channels.isEmpty()
-            ? channelEffects.findRequeueReport()
-            : null;
-    if (requeueReport != null) {
-      return new Evaluation.Failed(requeueReport);
-    }
-    if (!missingKeys.isEmpty() || !channels.isEmpty()) {
-      return new Evaluation.NeedsKeys(
-          missingKeys, channels, channelEffects == null ? null : channelEffects.findCheckReport());
+    List<ObjectName> channels = putEffects == null ? List.of() : putEffects.unreservedChannels;
+    // A requeue needs no room, so one whose delivery has ended must not wait for room either.
+    boolean isFailedRequeue = deliveryEffects != null && deliveryEffects.hasRevocationOn(channels);
+    if (!missingKeys.isEmpty() || (!channels.isEmpty() && !isFailedRequeue)) {
+      return new Evaluation.NeedsKeys(missingKeys, channels);
     }
     if (workingSet.missingBundle != null) {
       return new Evaluation.NeedsBundle(workingSet.missingBundle);
     }
-    if (channelEffects == null) {
-      return null;
-    }
-    Result.Failed failure = channelEffects.findFailure();
-    return failure == null
-        ? null
-        : new Evaluation.Failed(failure, channelEffects.hasUnmatchedChecks());
+    Result.Failed failure = deliveryEffects == null ? null : deliveryEffects.findFailure();
+    return failure == null ? null : new Evaluation.Failed(failure);
   }
 
-  private boolean moveDelivery(@Nullable Object[] arguments) {
+  private static boolean moveDelivery(
+      @Nullable Object[] arguments, PutEffects puts, DeliveryEffects deliveries) {
     byte[] bytes = (byte[]) Objects.requireNonNull(arguments[2]);
-    ChannelEffects effects = new ChannelEffects(input, workingSet, new Object[] {bytes}, List.of());
-    channelEffects = effects;
     boolean isOpen =
-        effects.putEncodedValue((ChannelHandle) Objects.requireNonNull(arguments[1]), () -> bytes);
+        puts.putEncodedValue((ChannelHandle) Objects.requireNonNull(arguments[1]), () -> bytes);
     if (isOpen) {
-      effects.acknowledge((ChannelHandle) Objects.requireNonNull(arguments[0]), bytes);
+      deliveries.acknowledgeDelivery(
+          (ChannelHandle) Objects.requireNonNull(arguments[0]), new TransactionCall.Mark.Listed(0));
     }
     return isOpen;
   }
 
-  private @Nullable Object runDosync(@Nullable Object[] arguments, List<Object> markedValues)
-      throws Exception {
+  private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
     RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
-    @Nullable Object[] deliveryValues =
-        Arrays.copyOfRange(arguments, Procedure.FIRST_DELIVERY_INDEX, arguments.length);
-    ChannelEffects effects = new ChannelEffects(input, workingSet, deliveryValues, markedValues);
-    channelEffects = effects;
     Object result;
     isInDosync = true;
     try {
@@ -173,9 +161,14 @@ final class Transaction {
     return invokeBody(body);
   }
 
-  ChannelEffects getChannelEffects(String operation) {
+  PutEffects getPutEffects() {
+    requireDosync("lsa/put!");
+    return Objects.requireNonNull(putEffects);
+  }
+
+  DeliveryEffects getDeliveryEffects(String operation) {
     requireDosync(operation);
-    return Objects.requireNonNull(channelEffects);
+    return Objects.requireNonNull(deliveryEffects);
   }
 
   private void requireDosync(String operation) {
@@ -269,7 +262,7 @@ final class Transaction {
       }
       case REF_SET -> setRef(state, arguments[0]);
       case ENSURE -> {}
-      case DOSYNC, RESUBMIT, MOVE_DELIVERY ->
+      case DOSYNC, MOVE_DELIVERY ->
           throw new IllegalArgumentException(procedure + " has no target, but got " + target);
     }
     return null;
@@ -417,7 +410,7 @@ final class Transaction {
         byteCount += object == null ? 0 : object.value().length;
       }
     }
-    List<Evaluation.Put> puts = channelEffects == null ? List.of() : channelEffects.puts;
+    List<Evaluation.Put> puts = putEffects == null ? List.of() : putEffects.puts;
     for (int index = 0; index < puts.size(); index++) {
       byteCount += puts.get(index).value().length;
     }
@@ -434,14 +427,14 @@ final class Transaction {
     byte[] assignedBindings = assignments == null ? null : runtime.encodeValue(assignments);
     return new Evaluation.Completed(
         writes,
-        channelEffects == null ? List.of() : channelEffects.acknowledgedDeliveries,
+        deliveryEffects == null ? List.of() : deliveryEffects.acknowledgedIndexes,
         puts,
         new CallResult(
                 encodedResult.bytes(),
                 oldValue,
                 assignedBindings,
                 encodedOutputs,
-                channelEffects == null ? null : channelEffects.listEndedDeliveries())
+                deliveryEffects == null ? null : deliveryEffects.listEndedDeliveries())
             .encode());
   }
 }

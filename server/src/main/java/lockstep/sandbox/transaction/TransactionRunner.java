@@ -1,23 +1,18 @@
 package lockstep.sandbox.transaction;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import clojure.lang.Var;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
 import lockstep.function.MemoizationScope;
 import lockstep.handle.LockstepException;
-import lockstep.handle.Procedure;
 import lockstep.handle.Transactions;
 import lockstep.protocol.Call;
-import lockstep.sandbox.guard.RunEnvironment;
+import lockstep.protocol.TransactionCall;
 import lockstep.value.HandleResolver;
-import org.jspecify.annotations.Nullable;
 
 /** Runs calls on atoms and refs. The caller applies the sandbox's limits. Thread-safe. */
 public final class TransactionRunner {
@@ -43,12 +38,13 @@ public final class TransactionRunner {
     memoizationScope.open();
     boolean hasBindings = false;
     try {
-      DecodedCall decoded = decodeCall(call, runtime);
+      TransactionCall parts = TransactionCall.decode(call.payload());
+      DecodedCall decoded = runtime.decodeCall(new Call(call.bundleId(), parts.payload()));
       if (decoded.bindings() != null) {
         Var.pushThreadBindings(decoded.bindings());
         hasBindings = true;
       }
-      return transaction.run(decoded);
+      return transaction.run(decoded, parts);
     } catch (Throwable thrown) {
       // The lazy data of the exception sees the bindings too.
       return describeOutcome(thrown, transaction, runtime);
@@ -69,37 +65,9 @@ public final class TransactionRunner {
     return STORE.offerOutput(output);
   }
 
-  /** Decodes a {@link Procedure#RESUBMIT} as its first submission with the further deliveries. */
-  private static DecodedCall decodeCall(Call call, CallRuntime runtime) {
-    DecodedCall decoded = runtime.decodeCall(call);
-    if (Procedure.fromCallValues(decoded.values()) != Procedure.RESUBMIT) {
-      return decoded;
-    }
-    @Nullable Object[] arguments = Procedure.getArguments(decoded.values());
-    if (arguments[1] instanceof long[] clockSamples) {
-      RunEnvironment.getCurrent().adoptClockSamples(clockSamples);
-    }
-    DecodedCall first =
-        runtime.decodeCall(new Call(call.bundleId(), (byte[]) requireNonNull(arguments[0])));
-    List<@Nullable Object> values = new ArrayList<>(Arrays.asList(first.values()));
-    for (Object value : (List<?>) requireNonNull(arguments[2])) {
-      values.add(
-          value instanceof Long index
-              ? first.markedValues().get(index.intValue())
-              : runtime.decodeValue((byte[]) value));
-    }
-    return new DecodedCall(
-        values.toArray(),
-        first.bindings(),
-        first.settableVars(),
-        first.capturedData(),
-        first.genericLayouts(),
-        first.markedValues());
-  }
-
   private static Evaluation describeOutcome(
       Throwable thrown, Transaction transaction, CallRuntime runtime) {
-    Evaluation outcome = findOverridingOutcome(transaction, runtime);
+    Evaluation outcome = transaction.findOverridingOutcome();
     if (outcome != null) {
       return outcome;
     } else if (thrown instanceof BundleNotLoadedException missing) {
@@ -110,22 +78,13 @@ public final class TransactionRunner {
     // Encoding realizes the lazy data of the exception, which may use further keys.
     try {
       Evaluation failure = new Evaluation.Failed(runtime.describeFailure(thrown));
-      return requireNonNullElse(findOverridingOutcome(transaction, runtime), failure);
+      return requireNonNullElse(transaction.findOverridingOutcome(), failure);
     } catch (Throwable encodingFailure) {
-      outcome = findOverridingOutcome(transaction, runtime);
+      outcome = transaction.findOverridingOutcome();
       if (outcome == null) {
         throw encodingFailure;
       }
       return outcome;
-    }
-  }
-
-  private static @Nullable Evaluation findOverridingOutcome(
-      Transaction transaction, CallRuntime runtime) {
-    try {
-      return transaction.findOverridingOutcome();
-    } catch (Throwable encodingFailure) {
-      return new Evaluation.Failed(runtime.describeFailure(encodingFailure));
     }
   }
 }

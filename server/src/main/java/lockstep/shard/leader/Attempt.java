@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
@@ -66,9 +65,6 @@ final class Attempt extends Ticket {
 
   /** What the last run of the call certainly needed. */
   @Nullable Footprint needed;
-
-  /** The report of the checks that the last run guessed, before it missed a name. */
-  Result.@Nullable Failed checkReport;
 
   @Nullable Batch batch;
   @Nullable Affinity affinity;

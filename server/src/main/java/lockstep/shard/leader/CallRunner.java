@@ -8,6 +8,7 @@ import lockstep.evaluation.Evaluator;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
@@ -83,16 +84,25 @@ final class CallRunner {
    * @return null if it did, and otherwise what the call needs beyond {@code footprint}
    */
   @Nullable Footprint tryRunLocally(
-      long sessionId, long sequence, Call call, Footprint footprint, long timeoutMillis) {
+      long sessionId,
+      long sequence,
+      Operation.Transact operation,
+      Footprint footprint,
+      long timeoutMillis) {
     if (!isLocalAndFree(footprint)) {
       return Footprint.EMPTY;
     }
-    TransactionView view = new TransactionView(state, scheduler, footprint.deliveries(), null);
+    Call call = operation.call();
+    TransactionView view =
+        new TransactionView(
+            state, scheduler, operation.listAllDeliveries(), footprint.deliveries(), null);
     view.setTimeoutMillis(timeoutMillis);
     Evaluation evaluation = evaluateCall(call, view);
     if (evaluation instanceof Evaluation.Expired) {
       log.appendCommand(new Command.Reject(sessionId, sequence, new Result.NotApplied()));
       return null;
+    } else if (view.needsMissingDelivery(evaluation)) {
+      return new Footprint(List.of(), operation.furtherDeliveries(), List.of());
     } else if (evaluation instanceof Evaluation.Failed failed) {
       log.appendCommand(new Command.Reject(sessionId, sequence, failed.failure()));
       return null;

@@ -1,7 +1,5 @@
 package lockstep.shard.leader;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.HashMap;
@@ -203,9 +201,10 @@ final class CoordinatorLeader {
       return;
     }
     TransactionView view =
-        new TransactionView(state, scheduler, attempt.getCallDeliveries(), attempt);
+        new TransactionView(
+            state, scheduler, attempt.getCallDeliveries(), attempt.footprint.deliveries(), attempt);
     Evaluation evaluation = evaluateCall(attempt, view);
-    if (view.needsDroppedDelivery(evaluation)) {
+    if (view.needsMissingDelivery(evaluation)) {
       abortAttempt(attempt, AbortReason.MISSING_DELIVERY, null, null);
     } else if (evaluation instanceof Evaluation.Completed completed) {
       executeAttempt(attempt, completed, view);
@@ -246,7 +245,8 @@ final class CoordinatorLeader {
     }
     attempt.hasRunEarly = true;
     TransactionView view =
-        new TransactionView(state, scheduler, attempt.getCallDeliveries(), attempt);
+        new TransactionView(
+            state, scheduler, attempt.getCallDeliveries(), attempt.footprint.deliveries(), attempt);
     if (evaluateCall(attempt, view) instanceof Evaluation.NeedsKeys needs) {
       handleMissedNames(attempt, needs, view);
       return true;
@@ -310,7 +310,7 @@ final class CoordinatorLeader {
     Footprint missed = new Footprint(needs.keys(), List.of(), needs.putChannels());
     Footprint needed = view.listNeededNames();
     attempt.needed = needed;
-    attempt.checkReport = needs.checkReport();
+
     attempt.discovered = attempt.discovered.addNames(missed);
     if (needs.keys().isEmpty()
         && !needs.putChannels().isEmpty()
@@ -320,8 +320,7 @@ final class CoordinatorLeader {
       return;
     } else if (needed.keys().size() + footprint.deliveries().size() > Limits.MAX_TRANSACTION_KEYS
         || needed.putChannels().size() > Limits.MAX_TRANSACTION_PUTS) {
-      abortAttempt(
-          attempt, requireNonNullElseGet(attempt.checkReport, Outcomes::createKeyLimitFailure));
+      abortAttempt(attempt, Outcomes.createKeyLimitFailure());
       return;
     }
     Footprint addition =
@@ -398,16 +397,11 @@ final class CoordinatorLeader {
       AbortReason reason,
       Result.@Nullable Failed failure,
       @Nullable ObjectName fullChannel) {
-    // The names that the attempt cannot get may be those of a branch that the call does not take.
-    boolean lacksNames =
-        reason == AbortReason.TOO_MANY_BYTES
-            || (reason == AbortReason.BLOCKED && StuckKeys.hasOutage(log));
-    Result.Failed outcome = failure == null && lacksNames ? attempt.checkReport : failure;
     sequencer.removeAttempt(attempt);
     declineJob(
         attempt.job,
         new LinkMessage.AbortCause(
-            reason, outcome, attempt.discovered, attempt.needed, fullChannel));
+            reason, failure, attempt.discovered, attempt.needed, fullChannel));
     appendAbort(attempt);
   }
 

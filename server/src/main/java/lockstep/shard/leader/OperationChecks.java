@@ -50,7 +50,7 @@ final class OperationChecks {
   private static Result.@Nullable Failed findViolation(
       LeaderSession session, Operation.Transact transact) {
     int callBytes = transact.call().payload().length;
-    int keyCount = transact.keys().size() + transact.deliveries().size();
+    int keyCount = transact.keys().size() + transact.listAllDeliveries().size();
     int channelCount = Math.max(transact.putChannels().size(), transact.fullChannels().size());
     BundleId bundleId = transact.call().bundleId();
     if (callBytes > Limits.MAX_CALL_BYTES) {
@@ -67,7 +67,7 @@ final class OperationChecks {
           "bytes of unanswered requests",
           Limits.MAX_UNANSWERED_REQUEST_BYTES);
     } else if (hasDuplicate(transact.keys())
-        || hasDuplicate(transact.deliveries())
+        || hasDuplicate(transact.listAllDeliveries())
         || hasDuplicate(transact.putChannels())) {
       return new Result.Failed(
           FailureKind.FUNCTION_REJECTED,
@@ -106,7 +106,7 @@ final class OperationChecks {
       byteCount +=
           2
               * (transact.keys().size()
-                  + transact.deliveries().size()
+                  + transact.listAllDeliveries().size()
                   + transact.putChannels().size()
                   + transact.fullChannels().size());
     }

@@ -107,8 +107,7 @@ final class OriginLeader {
                 || (operation.isOrdered()
                     && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0)))
             ? Footprint.EMPTY
-            : runner.tryRunLocally(
-                session.getId(), sequence, operation.call(), predicted, timeoutMillis);
+            : runner.tryRunLocally(session.getId(), sequence, operation, predicted, timeoutMillis);
     if (addition != null) {
       if (sequence == session.session.getNextSequence()) {
         log.appendCommand(new Command.Defer(session.getId(), sequence));
@@ -235,7 +234,7 @@ final class OriginLeader {
             ? null
             : selector.findMatch(footprint);
     transaction.coordinator = selector.selectCoordinator(transaction.footprint, match);
-    List<DeliveryId> deliveries = transaction.operation.deliveries();
+    List<DeliveryId> deliveries = transaction.operation.listAllDeliveries();
     LinkMessage.Forward job =
         new LinkMessage.Forward(
             transaction.request,

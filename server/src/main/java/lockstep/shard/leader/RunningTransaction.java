@@ -153,7 +153,8 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
 
   void restoreDeliveries() {
     needsAllDeliveries = true;
-    footprint = new Footprint(List.of(), operation.deliveries(), List.of()).addNames(footprint);
+    footprint =
+        new Footprint(List.of(), operation.listAllDeliveries(), List.of()).addNames(footprint);
   }
 
   /** Undoes {@link #dropUnneededNames} for the client's prediction. */

@@ -31,6 +31,10 @@ final class TransactionView implements TransactionInput {
   private final ShardState state;
   private final KeyScheduler scheduler;
   private final List<DeliveryId> deliveries;
+
+  /** Those of {@link #deliveries} that the transaction has acquired. */
+  private final List<DeliveryId> acquiredDeliveries;
+
   private final @Nullable Attempt attempt;
   private final List<Attempt.Part> parts;
   private final List<ObjectName> usedKeys = new ArrayList<>();
@@ -46,7 +50,7 @@ final class TransactionView implements TransactionInput {
   /** Only for a large attempt: its remote keys. */
   private @Nullable Map<ObjectName, RemoteObjects.Entry> entriesByKey;
 
-  private boolean hasUsedDroppedDelivery;
+  private boolean hasUsedMissingDelivery;
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
   private long timeoutMillis = Long.MAX_VALUE;
@@ -56,10 +60,12 @@ final class TransactionView implements TransactionInput {
       ShardState state,
       KeyScheduler scheduler,
       List<DeliveryId> deliveries,
+      List<DeliveryId> acquiredDeliveries,
       @Nullable Attempt attempt) {
     this.state = state;
     this.scheduler = scheduler;
     this.deliveries = deliveries;
+    this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
     parts = attempt == null ? List.of() : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
@@ -144,8 +150,8 @@ final class TransactionView implements TransactionInput {
   @Override
   public boolean isDeliveryRevoked(int index) {
     DeliveryId delivery = deliveries.get(index);
-    if (isDropped(delivery)) {
-      hasUsedDroppedDelivery = true;
+    if (isMissing(delivery)) {
+      hasUsedMissingDelivery = true;
       return false;
     }
     LinkMessage.GrantedValues values = findValues(delivery.channel());
@@ -154,15 +160,13 @@ final class TransactionView implements TransactionInput {
         : values.revokedDeliveries().contains(delivery);
   }
 
-  private boolean isDropped(DeliveryId delivery) {
-    return attempt != null
-        && !attempt.job.allDeliveries().isEmpty()
-        && !attempt.footprint.deliveries().contains(delivery);
+  private boolean isMissing(DeliveryId delivery) {
+    return acquiredDeliveries.size() < deliveries.size() && !acquiredDeliveries.contains(delivery);
   }
 
-  /** Returns whether the run used a delivery that its attempt lacks, unless it only guessed. */
-  boolean needsDroppedDelivery(Evaluation evaluation) {
-    return hasUsedDroppedDelivery
+  /** Returns whether the run used a delivery that the transaction lacks, unless it only guessed. */
+  boolean needsMissingDelivery(Evaluation evaluation) {
+    return hasUsedMissingDelivery
         && (neededNames == null || !(evaluation instanceof Evaluation.NeedsKeys));
   }
 
@@ -229,7 +233,7 @@ final class TransactionView implements TransactionInput {
   /** Returns the size of the value of the delivery at {@code index}, which is not revoked. */
   int getDeliveryBytes(int index) {
     DeliveryId delivery = deliveries.get(index);
-    if (isDropped(delivery)) {
+    if (isMissing(delivery)) {
       return 0;
     }
     LinkMessage.GrantedValues values = findValues(delivery.channel());

@@ -1,6 +1,7 @@
 package lockstep.shard.leader;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.ShardMessage;
@@ -101,8 +102,9 @@ final class WaitingMessages {
       ObjectName channel = transact.putChannels().get(index);
       bytes += NAME_OVERHEAD_BYTES + channel.getBytes().length;
     }
-    for (int index = 0; index < transact.deliveries().size(); index++) {
-      DeliveryId delivery = transact.deliveries().get(index);
+    List<DeliveryId> deliveries = transact.listAllDeliveries();
+    for (int index = 0; index < deliveries.size(); index++) {
+      DeliveryId delivery = deliveries.get(index);
       bytes += NAME_OVERHEAD_BYTES + delivery.channel().getBytes().length;
     }
     return bytes;

@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.delivery;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +58,7 @@ final class DeletionDetector {
 
   private void startChecks() {
     while (checkCount < MAX_CONCURRENT_CHECKS && !uncheckedChannels.isEmpty()) {
-      Delivery<?> oldest = held.findOldest(uncheckedChannels.remove());
+      DeliveryLease oldest = held.findOldestLease(uncheckedChannels.remove());
       if (oldest != null) {
         checkDelivery(oldest);
       }
@@ -68,7 +68,7 @@ final class DeletionDetector {
     }
   }
 
-  private void checkDelivery(Delivery<?> delivery) {
+  private void checkDelivery(DeliveryLease delivery) {
     checkCount++;
     core.submit(
         new Operation.CheckDelivery(delivery.getId()),
@@ -80,7 +80,7 @@ final class DeletionDetector {
             if (result instanceof Result.Failed failed
                 && (failed.kind() == FailureKind.NOT_FOUND
                     || failed.kind() == FailureKind.DELIVERY_REVOKED)
-                && held.dropUnlessClaimed(delivery)) {
+                && delivery.revokeUnlessPinned()) {
               uncheckedChannels.add(delivery.getId().channel());
             }
             endCheck();
