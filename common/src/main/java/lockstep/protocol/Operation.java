@@ -22,7 +22,7 @@ public sealed interface Operation {
   default boolean isPut() {
     return this instanceof Put
         || this instanceof PutReserved
-        || (this instanceof BatchPut put && !put.values().isEmpty());
+        || (this instanceof PutAll put && !put.values().isEmpty());
   }
 
   /** Returns the size of the call or the channel value that this operation carries. */
@@ -124,14 +124,12 @@ public sealed interface Operation {
   @Tag(2)
   record Unwatch(ObjectName name) implements Operation {}
 
-  /** An operation on one channel. All but creation fail with {@code NOT_FOUND} if it is absent. */
+  /**
+   * An operation on one channel. All but {@link CreateChannel} fail with {@code NOT_FOUND} if it is
+   * absent.
+   */
   sealed interface ChannelOperation extends Operation {
     ObjectName channel();
-  }
-
-  /** Creates the channel unless it exists. Result: {@link Result.ChannelOpened}. */
-  sealed interface ChannelCreation extends ChannelOperation {
-    @Nullable ChannelBuffer buffer();
   }
 
   /**
@@ -140,23 +138,13 @@ public sealed interface Operation {
    *
    * @param buffer null accepts any existing buffer, and creates an unbuffered channel
    */
-  @Tag(72)
+  @Tag(10)
   record CreateChannel(ObjectName channel, @Nullable ChannelBuffer buffer, TimeToLive ttl)
-      implements ChannelCreation {
+      implements ChannelOperation {
     public CreateChannel(ObjectName channel, @Nullable ChannelBuffer buffer) {
       this(channel, buffer, TimeToLive.UNLIMITED);
     }
   }
-
-  /** Creates a channel that does not expire. */
-  @Tag(10)
-  record CreateLastingChannel(ObjectName channel, ChannelBuffer buffer)
-      implements ChannelCreation {}
-
-  /** A channel that exists keeps its own TTL. */
-  @Tag(70)
-  record CreateExpiringChannel(ObjectName channel, ChannelBuffer buffer, TimeToLive ttl)
-      implements ChannelCreation {}
 
   /** Replaces the TTL of the channel, which starts again. Result: {@link Result.Done}. */
   @Tag(71)
@@ -166,18 +154,9 @@ public sealed interface Operation {
   @Tag(11)
   record DeleteChannel(ObjectName channel) implements ChannelOperation {}
 
-  /**
-   * Refuses later puts. Parked puts stay, as in core.async. Result: {@link Result.Done}.
-   *
-   * @param flushesPuts whether the session's parked puts, and those before them, enter the buffer
-   *     even if it is full. They then outlive the session, as a transducer's final outputs must.
-   */
+  /** Refuses later puts. Parked puts stay, as in core.async. Result: {@link Result.Done}. */
   @Tag(12)
-  record CloseChannel(ObjectName channel, boolean flushesPuts) implements ChannelOperation {
-    public CloseChannel(ObjectName channel) {
-      this(channel, false);
-    }
-  }
+  record CloseChannel(ObjectName channel) implements ChannelOperation {}
 
   /**
    * A {@link CloseChannel} that has overtaken earlier puts of its session. The channel accepts that
@@ -189,10 +168,6 @@ public sealed interface Operation {
   /** Follows the puts that a {@link StartClose} has overtaken. Result: {@link Result.Done}. */
   @Tag(103)
   record FinishClose(ObjectName channel) implements ChannelOperation {}
-
-  /** Does only what {@link CloseChannel#flushesPuts} describes. Result: {@link Result.Done}. */
-  @Tag(104)
-  record FlushPuts(ObjectName channel) implements ChannelOperation {}
 
   /**
    * Adds {@code value}, parking until it is in the buffer or matched to demand. Result: {@link
@@ -209,99 +184,24 @@ public sealed interface Operation {
   /**
    * Adds all values once there is room for one, as core.async does with the outputs of a
    * transducer. Without values it never parks. Results as for {@link Put}.
+   *
+   * @param reservationSequence as in {@link PutReserved}, or 0
    */
-  sealed interface BatchPut extends ChannelOperation {
-    /** The heap overhead of a value, which the payload includes for each one after the first. */
-    int FURTHER_VALUE_BYTES = 32;
-
-    List<byte[]> values();
-
-    /** As in {@link PutReserved}, or 0. */
-    long reservationSequence();
-
-    /** Whether this only waits for the session's parked puts, and not for room. */
-    boolean isContinuation();
-
-    /** Whether this is, or is part of, a {@link PutAccumulated}. */
-    default boolean isAccumulated() {
-      return this instanceof PutAccumulated;
-    }
-
-    /** As in {@link PutAccumulated}. */
-    default long channelId() {
-      return 0;
-    }
-
-    @Override
-    default boolean canPark() {
-      return reservationSequence() == 0 && !values().isEmpty();
-    }
-
-    @Override
-    default int getPayloadBytes() {
-      return values().stream().mapToInt(value -> value.length).sum()
-          + FURTHER_VALUE_BYTES * Math.max(0, values().size() - 1);
-    }
-  }
-
-  /** The outputs for one input. */
   @Tag(40)
-  record PutAll(
-      ObjectName channel, List<byte[]> values, long reservationSequence, boolean isContinuation)
-      implements BatchPut {}
-
-  /**
-   * Outputs that may contain the inputs of earlier puts.
-   *
-   * @param channelId the id of the channel that accepted those, or 0 for any. With 0, success has
-   *     the result {@link Result.ChannelIdentified}. Otherwise that result means that the channel
-   *     has another id, and nothing was put
-   * @param flushesOutputs whether the session's parked requests of this type first enter the
-   *     buffer, even if it is full
-   */
-  @Tag(141)
-  record PutAccumulated(
-      ObjectName channel,
-      List<byte[]> values,
-      long reservationSequence,
-      boolean isContinuation,
-      long channelId,
-      boolean flushesOutputs)
-      implements BatchPut {}
-
-  /**
-   * Part {@code index} of a {@link PutAll} or {@link PutAccumulated} that exceeds {@link
-   * Limits#MAX_VALUE_BYTES}. The first part waits for room and reserves it, and the last one adds
-   * the values of all. A part whose predecessor has failed ends in {@link Result.Closed}.
-   *
-   * @param putId identifies the put among those of its session
-   */
-  @Tag(105)
-  record PutPart(
-      ObjectName channel,
-      List<byte[]> values,
-      long reservationSequence,
-      boolean isContinuation,
-      boolean isAccumulated,
-      long channelId,
-      long putId,
-      int index,
-      boolean isLast)
-      implements BatchPut {}
-
-  /**
-   * Waits until another session closes the channel. The first such request of a session then has
-   * the result {@link Result.Closed}, and the reservation {@link #RESERVATION_SEQUENCE}. Until that
-   * ends, the close waits, and the channel accepts the session's {@link PutAccumulated}s. In any
-   * other case of a close or a deletion, the result is {@link Result.Done}.
-   */
-  @Tag(143)
-  record AwaitClose(ObjectName channel) implements ChannelOperation {
-    public static final long RESERVATION_SEQUENCE = Long.MAX_VALUE - 1;
+  record PutAll(ObjectName channel, List<byte[]> values, long reservationSequence)
+      implements ChannelOperation {
+    /** The heap overhead of a value, which the payload includes for each one after the first. */
+    public static final int FURTHER_VALUE_BYTES = 32;
 
     @Override
     public boolean canPark() {
-      return true;
+      return reservationSequence == 0 && !values.isEmpty();
+    }
+
+    @Override
+    public int getPayloadBytes() {
+      return values.stream().mapToInt(value -> value.length).sum()
+          + FURTHER_VALUE_BYTES * Math.max(0, values.size() - 1);
     }
   }
 
@@ -314,27 +214,24 @@ public sealed interface Operation {
 
   /**
    * Reserves room for one value, for a put in {@code alts!}. The reservation is identified by this
-   * request's sequence number, and ends with the session's taker epoch. An unbuffered channel has
-   * room while a taker waits. Result: {@link Result.Done}, {@link Result.Closed}, or without {@code
-   * canPark} {@link Result.WouldBlock}. If the taker expires, a parked one can end with {@link
-   * Result.NotApplied}.
+   * request's sequence number, and ends with the session's taker epoch. Result: {@link
+   * Result.Done}, {@link Result.Closed}, or without {@code canPark} {@link Result.WouldBlock}. If
+   * the taker expires, a parked one can end with {@link Result.NotApplied}. An unbuffered channel
+   * refuses it with {@code FUNCTION_REJECTED}.
    */
   @Tag(15)
   record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}
 
   /**
    * Adds {@code value} in the room that request {@code reservationSequence} reserved, even if the
-   * channel was closed since. If the reservation has ended it acts as a {@link Put}. From format 3,
-   * a reservation on an unbuffered channel has the result {@link Result.ChannelOpened} and promises
-   * no taker, so this then ends as an {@link Offer} does.
+   * channel was closed since. If the reservation has ended it acts as a {@link Put}.
    */
   @Tag(16)
   record PutReserved(ObjectName channel, long reservationSequence, byte[] value)
       implements ChannelOperation {}
 
   /**
-   * Ends a reservation. Result: {@link Result.Done}, or from format 3 {@link Result.Closed} on a
-   * closed channel.
+   * Ends a reservation. Result: {@link Result.Done}, or {@link Result.Closed} on a closed channel.
    */
   @Tag(17)
   record CancelReservation(ObjectName channel, long reservationSequence)
@@ -355,32 +252,13 @@ public sealed interface Operation {
   @Tag(19)
   record CancelDemand(ObjectName channel) implements ChannelOperation {}
 
-  /** Withdraws up to {@code count} units of demand. Result: {@link Result.DemandReduced}. */
-  @Tag(60)
-  record ReduceDemand(ObjectName channel, int count) implements ChannelOperation {}
-
   /**
-   * Returns values that the application has not seen, if they are the channel's last deliveries, in
-   * order, the session holds them, and the channel has room for them. Result: {@link Result.Done},
-   * or else {@link Result.WouldBlock}.
+   * Withdraws up to {@code count} units of demand, but none of the last {@code retainedCount}.
+   * Result: {@link Result.DemandReduced}.
    */
-  @Tag(100)
-  record UndoDeliveries(ObjectName channel, List<Entry> entries) implements ChannelOperation {
-    /** A {@link DeliveryId} without its channel. */
-    public record Entry(long valueId, int attempt) {}
-
-    /** {@code ids} are of one channel, and not empty. */
-    public static UndoDeliveries of(List<DeliveryId> ids) {
-      return new UndoDeliveries(
-          ids.get(0).channel(),
-          ids.stream().map(id -> new Entry(id.valueId(), id.attempt())).toList());
-    }
-
-    @Override
-    public int getPayloadBytes() {
-      return (Long.BYTES + Integer.BYTES) * entries.size();
-    }
-  }
+  @Tag(60)
+  record ReduceDemand(ObjectName channel, int count, int retainedCount)
+      implements ChannelOperation {}
 
   /**
    * Takes one value without waiting. Result: {@link Result.Taken}, {@link Result.WouldBlock}, or
@@ -391,21 +269,10 @@ public sealed interface Operation {
 
   /**
    * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While
-   * parked, the session counts as waiting on a take. Result: {@link Result.Done}, or {@link
-   * Result.Closed} where the poll would end in that.
-   */
-  @Tag(21)
-  record AwaitValue(ObjectName channel) implements ChannelOperation {
-    @Override
-    public boolean canPark() {
-      return true;
-    }
-  }
-
-  /**
-   * Like {@link AwaitValue}, which only format 1 logs, but each value ends only one wait. Result:
-   * {@link Result.Notified} with at most {@code takeCount} notices, {@link Result.WouldBlock} if
-   * the taker expires, or as for {@link AwaitValue}.
+   * parked, the session counts as waiting on a take. Each value ends only one wait. Result: {@link
+   * Result.Notified} with at most {@code takeCount} notices, {@link Result.WouldBlock} if the taker
+   * expires, {@link Result.Done} if the channel is deleted, or {@link Result.Closed} where the poll
+   * would end in that.
    */
   @Tag(41)
   record AwaitNotice(ObjectName channel, int takeCount) implements ChannelOperation {
@@ -462,11 +329,9 @@ public sealed interface Operation {
   record Ack(DeliveryId delivery) implements Settlement {}
 
   /**
-   * Returns a value to its original position.
+   * Returns a value to its original position, and raises its delivery count.
    *
-   * @param isFailure whether the application saw the value, which counts as an attempt. Otherwise
-   *     the delivery count rises only if the channel has delivered a later value, and never before
-   *     format 3.
+   * @param isFailure whether the application saw the value, which counts as an attempt
    */
   @Tag(23)
   record Nack(DeliveryId delivery, boolean isFailure) implements Settlement {}

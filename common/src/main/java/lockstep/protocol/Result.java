@@ -102,10 +102,6 @@ public sealed interface Result {
   @Tag(7)
   record ChannelOpened(ChannelBuffer buffer) implements Result {}
 
-  /** {@code channelId} distinguishes a channel from earlier and later ones with the same name. */
-  @Tag(142)
-  record ChannelIdentified(long channelId) implements Result {}
-
   /** Answers {@link Operation.GetStatistics}. */
   @Tag(26)
   record Statistics(ChannelStatistics statistics) implements Result {}
@@ -113,8 +109,4 @@ public sealed interface Result {
   /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}
-
-  /** The transaction had no effect. Only a session of format 1 can retain this result. */
-  @Tag(9)
-  record Redirected() implements Result {}
 }

@@ -88,9 +88,7 @@ public final class SequencingChecker {
   }
 
   private void readCommand(int shard, Command command, Map<AttemptKey, Proposal> grants) {
-    if (command instanceof Command.GrantInTurn inTurn) {
-      readCommand(shard, inTurn.grant(), grants);
-    } else if (command instanceof Command.Grant grant) {
+    if (command instanceof Command.Grant grant) {
       Proposal proposal = grant.proposal();
       Set<Integer> owners = proposal.footprint().splitByShard(shardCount).keySet();
       require(

@@ -12,6 +12,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.object.WatchTable;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
@@ -97,13 +98,13 @@ public final class SnapshotReplayChecker {
     }
 
     static Replica restoreSnapshot(int shard, int shardCount, byte[] snapshot) {
-      ShardState state = new ShardState(shard, shardCount);
       try {
-        state.restoreSnapshot(new ByteArrayInputStream(snapshot));
+        return new Replica(
+            ShardStateMachineFactory.readState(
+                shard, shardCount, new ByteArrayInputStream(snapshot)));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      return new Replica(state);
     }
 
     byte[] encodeSnapshot() {

@@ -249,24 +249,24 @@ final class PlantedBugs {
         new PlantedBug(
             "the delay of a put starts at the previous reading of the clock",
             "shard.channel.ChannelTable",
-            "delays.clockMillis = clockMillis;",
-            "delays.startDelays(); delays.clockMillis = clockMillis;"),
+            "delays.setClockMillis(clockMillis);",
+            "delays.startDelays(); delays.setClockMillis(clockMillis);"),
         new PlantedBug(
             "a delivery that has ended still counts as held",
             "shard.channel.ChannelRequests",
-            "if (channel.isPromise()) {",
-            "if (channel.isPromise() || settlement instanceof Operation.CheckDelivery) {"),
+            "if (channel.queue.isPromise()) {",
+            "if (channel.queue.isPromise() || settlement instanceof Operation.CheckDelivery) {"),
         new PlantedBug(
             "a channel delivers its second value first",
-            "shard.channel.ChannelMatcher",
-            "channel.values.removeFirst()",
+            "shard.channel.ValueQueue",
+            ": values.removeFirst();",
             """
-            switch (0) {
+            : switch (0) {
               default -> {
-                channel.values.addLast(channel.values.removeFirst());
-                yield channel.values.removeFirst();
+                values.addLast(values.removeFirst());
+                yield values.removeFirst();
               }
-            }"""),
+            };"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
             "shard.leader.SessionExpiry",
@@ -275,22 +275,22 @@ final class PlantedBugs {
         new PlantedBug(
             "a snapshot omits whether a due value has been offered",
             "shard.channel.ChannelSnapshots",
-            "table.delays.scheduleChannel(channel, image.hasDueValue());",
+            "table.delays.scheduleQueue(channel.queue, image.hasDueValue());",
             ""),
         new PlantedBug(
-            "a snapshot omits the staged parts of a put",
-            "shard.channel.StagedPuts",
-            "puts.put(put.key, put.withParts(snapshot.readAll(PART_CODEC)));",
-            "snapshot.readAll(PART_CODEC);"),
+            "a snapshot omits the room that is kept for turns",
+            "shard.channel.ChannelSnapshots",
+            "channel.turnCount = image.turnCount();",
+            ""),
         new PlantedBug(
-            "a deletion does not end the waits for a close",
+            "a deletion does not end the parked puts",
             "shard.channel.ChannelRequests",
-            "ChannelMatcher.completeAll(channel.parkedCloses, DONE);",
+            "ChannelMatcher.completeAll(channel.parkedWrites, createNotFound(channel.name));",
             ""),
         new PlantedBug(
-            "a snapshot omits grants",
+            "a snapshot omits the reservations of a claim",
             "shard.transaction.ClaimTable",
-            "claim.isGranted = image.isGranted();",
+            "claim.reservations = List.copyOf(image.reservations());",
             ""),
         new PlantedBug(
             "a backup does not pause the leaders",

@@ -83,16 +83,12 @@ public record BackupFile(
     return shardCount;
   }
 
-  /** Loads the state of {@code shard} as it was captured, with its sessions. */
+  /** Loads the state of {@code shard}, in the current format. */
   public ShardState readState(int shard) throws IOException {
     return readEntry(
         path,
         BackupArchive.getEntryName(shard),
-        input -> {
-          ShardState state = new ShardState(shard, shardCount);
-          state.restoreSnapshot(input);
-          return state;
-        });
+        input -> ShardStateMachineFactory.readState(shard, shardCount, input));
   }
 
   /** Checks the entry's checksum, which {@link ZipFile} does not, before it parses any byte. */

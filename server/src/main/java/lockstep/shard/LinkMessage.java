@@ -103,7 +103,6 @@ public sealed interface LinkMessage {
       int forwardNumber,
       Call call,
       Footprint footprint,
-      boolean canOverflow,
       List<ObjectName> turnChannels,
       List<ObjectName> fullChannels,
       boolean isRetry,
@@ -120,7 +119,7 @@ public sealed interface LinkMessage {
   @Tag(36)
   record QueryPuts(long attemptId, long commandCount) implements LinkMessage {}
 
-  /** The puts of the attempt on the sender's shard are in their channels, and need no taker. */
+  /** The puts of the attempt on the sender's shard are in their channels. */
   @Tag(37)
   record PutsAppended(long attemptId) implements LinkMessage {}
 
@@ -144,7 +143,6 @@ public sealed interface LinkMessage {
       @Nullable ObjectName fullChannel,
       List<ObjectName> turnChannels,
       long waitRank,
-      boolean hasSeveralPutChannels,
       boolean failsFast)
       implements LinkMessage {}
 

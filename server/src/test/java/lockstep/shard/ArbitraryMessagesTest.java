@@ -8,6 +8,7 @@ import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -212,23 +213,15 @@ class ArbitraryMessagesTest {
         case 4 ->
             random.nextBoolean()
                 ? new Operation.DeleteChannel(name)
-                : new Operation.CloseChannel(name, random.nextBoolean());
+                : new Operation.CloseChannel(name);
         case 5 -> new Operation.Put(name, VALUE);
         case 6 -> new Operation.Put(name, generateWrappedValue());
         case 7 -> new Operation.Offer(choose(names), VALUE);
         case 8 -> new Operation.Reserve(name, random.nextBoolean());
         case 9 -> new Operation.PutReserved(name, generateNumber(), VALUE);
         case 28, 29 ->
-            new Operation.PutPart(
-                name,
-                List.of(VALUE),
-                generateNumber(),
-                random.nextBoolean(),
-                random.nextBoolean(),
-                0,
-                random.nextInt(2),
-                random.nextInt(2),
-                random.nextBoolean());
+            new Operation.PutAll(
+                name, Collections.nCopies(random.nextInt(3), VALUE), generateNumber());
         case 10 -> new Operation.CancelReservation(name, generateNumber());
         case 11, 12 -> new Operation.AddDemand(name, random.nextInt(3), (int) generateNumber());
         case 13 ->
@@ -236,22 +229,14 @@ class ArbitraryMessagesTest {
                 ? new Operation.CancelDemand(name)
                 : new Operation.ReleaseNotices(name);
         case 14 -> random.nextBoolean() ? new Operation.Poll(name) : new Operation.Peek(name);
-        case 15 ->
-            random.nextBoolean()
-                ? new Operation.AwaitValue(name)
-                : new Operation.AwaitNotice(name, (int) generateNumber());
+        case 15 -> new Operation.AwaitNotice(name, (int) generateNumber());
         case 16 -> new Operation.Ack(generateDelivery());
         case 17, 18 ->
             random.nextInt(4) == 0
                 ? new Operation.DelayedNack(generateDelivery(), random.nextInt(500))
                 : new Operation.Nack(generateDelivery(), random.nextBoolean());
         case 26 -> new Operation.StartAttempt(generateDelivery());
-        case 27 ->
-            choose(
-                List.of(
-                    new Operation.StartClose(name),
-                    new Operation.FinishClose(name),
-                    new Operation.FlushPuts(name)));
+        case 27 -> choose(List.of(new Operation.StartClose(name), new Operation.FinishClose(name)));
         default -> generateTransaction();
       };
     }

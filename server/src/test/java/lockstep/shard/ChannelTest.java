@@ -109,12 +109,12 @@ class ChannelTest {
     createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
     worker.demand(channel, 3);
     Operation offer = new Operation.Offer(channel, new byte[] {1});
-    assertThat(worker.call(new Operation.ReduceDemand(channel, -1)))
+    assertThat(worker.call(new Operation.ReduceDemand(channel, -1, 0)))
         .isEqualTo(new Result.DemandReduced(0));
-    assertThat(worker.call(new Operation.ReduceDemand(channel, 1)))
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 1, 0)))
         .isEqualTo(new Result.DemandReduced(1));
     assertThat(producer.call(offer)).isEqualTo(DONE);
-    assertThat(worker.call(new Operation.ReduceDemand(channel, 2)))
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 2, 0)))
         .isEqualTo(new Result.DemandReduced(1));
     assertThat(producer.call(offer)).isEqualTo(new Result.WouldBlock());
   }
@@ -263,7 +263,7 @@ class ChannelTest {
   }
 
   @Test
-  void unseenValueReturnsToItsPositionWithoutCountingAsFailure() {
+  void returnedValuesKeepTheirPositionsAndCountAsRedelivered() {
     createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b", "c");
     worker.demand(channel, 2);
     worker.call(new Operation.Nack(worker.deliveries.get(1).id(), false));
@@ -272,7 +272,7 @@ class ChannelTest {
     assertThat(otherWorker.getDeliveredValues()).containsExactly("a", "b", "c");
     assertThat(otherWorker.deliveries)
         .extracting(DeliveredValue::deliveryCount)
-        .containsExactly(2, 1, 1);
+        .containsExactly(2, 2, 1);
   }
 
   @Test
@@ -312,8 +312,8 @@ class ChannelTest {
     producer.call(new Operation.CloseChannel(channel));
     worker.demand(channel, 1);
     otherWorker.demand(channel, 1);
-    assertThat(worker.call(new Operation.AwaitValue(channel))).isNull();
-    assertThat(otherWorker.call(new Operation.AwaitValue(channel))).isEqualTo(CLOSED);
+    assertThat(worker.call(new Operation.AwaitNotice(channel, 1))).isNull();
+    assertThat(otherWorker.call(new Operation.AwaitNotice(channel, 1))).isEqualTo(CLOSED);
     assertThat(worker.results.get(worker.lastSequence)).isEqualTo(CLOSED);
   }
 
@@ -345,51 +345,15 @@ class ChannelTest {
   }
 
   @Test
-  void undoesOnlyTheLastDeliveries() {
-    createChannel(ChannelBuffer.Kind.FIXED, 4, "a", "b", "c");
-    worker.demand(channel, 2);
-    otherWorker.demand(channel, 1);
-    fixture.checkReplicas();
-    assertThat(worker.call(createUndo(worker))).isEqualTo(new Result.WouldBlock());
-    assertThat(worker.call(createUndo(otherWorker))).isEqualTo(new Result.WouldBlock());
-    assertThat(otherWorker.call(createUndo(otherWorker))).isEqualTo(DONE);
-    assertThat(worker.call(createUndo(worker))).isEqualTo(DONE);
-    producer.demand(channel, 3);
-    assertThat(producer.getDeliveredValues()).containsExactly("a", "b", "c");
-    assertThat(producer.deliveries).allMatch(delivery -> delivery.deliveryCount() == 1);
-  }
-
-  private Operation createUndo(TestClient holder) {
-    return Operation.UndoDeliveries.of(holder.deliveries.stream().map(DeliveredValue::id).toList());
-  }
-
-  @Test
-  void staleUndoDoesNotReturnARedelivery() {
+  void reductionLeavesTheRetainedDemand() {
     createChannel(ChannelBuffer.Kind.FIXED, 4, "a");
-    worker.demand(channel, 1);
-    Operation staleUndo = createUndo(worker);
-    worker.connection.close();
-    fixture.advanceTime(Duration.ofSeconds(1));
-    worker.reconnect();
-    assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
-    assertThat(worker.call(staleUndo)).isEqualTo(WOULD_BLOCK);
-    assertThat(otherWorker.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"none", "poll", "notice", "earlier demand", "later demand"})
-  void undoesTheLastDeliveryUntilTheEndIsReported(String observer) {
-    createChannel(ChannelBuffer.Kind.FIXED, 4, "a");
-    worker.demand(channel, observer.equals("earlier demand") ? 2 : 1);
-    producer.call(new Operation.CloseChannel(channel, false));
-    switch (observer) {
-      case "poll" -> worker.call(new Operation.Poll(channel));
-      case "notice" -> worker.call(new Operation.AwaitNotice(channel, 1));
-      case "later demand" -> worker.demand(channel, 1);
-      default -> {}
-    }
-    fixture.checkReplicas();
-    assertThat(worker.call(createUndo(worker)))
-        .isEqualTo(observer.equals("none") ? DONE : WOULD_BLOCK);
+    worker.demand(channel, 4);
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 2, 2)))
+        .isEqualTo(new Result.DemandReduced(1));
+    assertThat(worker.call(new Operation.ReduceDemand(channel, 2, 3)))
+        .isEqualTo(new Result.DemandReduced(0));
+    List.of("b", "c", "d").forEach(value -> producer.put(channel, value));
+    fixture.settle();
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c");
   }
 }

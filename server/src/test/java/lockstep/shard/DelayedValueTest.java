@@ -117,9 +117,9 @@ class DelayedValueTest {
     producer.call(new Operation.CloseChannel(channel));
     fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(producer.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
-    long await = producer.send(new Operation.AwaitValue(channel));
+    long await = producer.send(new Operation.AwaitNotice(channel, 1));
     fixture.advanceTime(Duration.ofSeconds(2));
-    assertThat(producer.results.get(await)).isEqualTo(DONE);
+    assertThat(producer.results.get(await)).isInstanceOf(Result.Notified.class);
     Result.Taken taken = (Result.Taken) producer.call(new Operation.Poll(channel));
     producer.call(new Operation.Ack(taken.delivery().id()));
     assertThat(producer.call(new Operation.Poll(channel))).isEqualTo(new Result.Closed());

@@ -16,18 +16,18 @@ import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
 import org.junit.jupiter.api.Test;
 
-/** A log of format 2 can grant one channel to several coordinators, which no leader does now. */
+/** Two claims on one channel can get their decisions in either order. */
 class HeldPutsTest {
   private static final long ATTEMPT_ID = AttemptIds.createId(1, 1);
 
   private final ShardFixture fixture = new ShardFixture(3);
   private final ObjectName channel = fixture.createName("events", 1);
-  private final ShardState state = new ShardState(1, 3);
+  private ShardState state;
 
   private void grantClaim(int coordinator, long rank) {
     Footprint footprint = new Footprint(List.of(), List.of(), List.of(channel));
     state.participant.grantClaim(
-        coordinator, new Proposal(ATTEMPT_ID, 0, rank, footprint, false, null), List.of());
+        coordinator, new Proposal(ATTEMPT_ID, 0, rank, footprint, null), List.of());
   }
 
   private void commitPut(int coordinator, long position, String value) {
@@ -43,9 +43,7 @@ class HeldPutsTest {
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
     fixture.connect(1).call(new Operation.CreateChannel(channel, buffer));
     fixture.settle();
-    state.restoreSnapshot(
-        fixture.shards.get(1).copyCommittedState().captureSnapshot().openStream());
-    state.channels.setLogFormatVersion(2);
+    state = RecoveredTransactionTest.copyState(fixture, 1);
     grantClaim(0, 100);
     grantClaim(2, 200);
 

@@ -39,9 +39,9 @@ class PutOrderTest {
     return producer.results.get(sequence);
   }
 
-  private Result putAll(boolean isContinuation, String... values) {
+  private Result putAll(String... values) {
     List<byte[]> encoded = Stream.of(values).map(value -> value.getBytes(UTF_8)).toList();
-    return producer.call(new Operation.PutAll(channel, encoded, 0, isContinuation));
+    return producer.call(new Operation.PutAll(channel, encoded, 0));
   }
 
   @Test
@@ -59,19 +59,19 @@ class PutOrderTest {
 
   @Test
   void addsAllValuesOfOneInputOnceThereIsRoomForOne() {
-    assertThat(putAll(false, "a", "b")).isEqualTo(DONE);
-    assertThat(putAll(true, "c")).isEqualTo(DONE);
-    assertThat(putAll(false)).isEqualTo(DONE);
-    assertThat(putAll(false, "d", "e")).isNull();
-    assertThat(putAll(true, "f")).isNull();
+    assertThat(putAll("a", "b")).isEqualTo(DONE);
+
+    assertThat(putAll()).isEqualTo(DONE);
+    assertThat(putAll("d", "e")).isNull();
+
     fixture.checkReplicas();
-    worker.demand(channel, 2);
-    assertThat(producer.unanswered).hasSize(2);
+    worker.demand(channel, 1);
+    assertThat(producer.unanswered).hasSize(1);
     worker.demand(channel, 1);
     assertThat(producer.unanswered).isEmpty();
     worker.demand(channel, 9);
-    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c", "d", "e", "f");
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "d", "e");
     producer.call(new Operation.CloseChannel(channel));
-    assertThat(putAll(false)).isEqualTo(new Result.Closed());
+    assertThat(putAll()).isEqualTo(new Result.Closed());
   }
 }

@@ -13,6 +13,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
@@ -47,11 +48,10 @@ class RecoveredTransactionTest {
     return sequence;
   }
 
-  private ShardState copyState(int shard) throws IOException {
-    ShardState state = new ShardState(shard, fixture.shardCount);
-    state.restoreSnapshot(
-        fixture.shards.get(shard).copyCommittedState().captureSnapshot().openStream());
-    return state;
+  static ShardState copyState(ShardFixture source, int shard) throws IOException {
+    StateMachine machine = source.shards.get(shard).copyCommittedState();
+    return ShardStateMachineFactory.readState(
+        shard, source.shardCount, machine.captureSnapshot().openStream());
   }
 
   static void startLeader(ShardFixture target, ShardState state, long term) throws IOException {
@@ -65,7 +65,7 @@ class RecoveredTransactionTest {
 
   private ShardFixture restoreBackup() throws IOException {
     BackupDecisions decisions = new BackupDecisions();
-    List<ShardState> states = List.of(copyState(0), copyState(1));
+    List<ShardState> states = List.of(copyState(fixture, 0), copyState(fixture, 1));
     states.forEach(decisions::addOutboxes);
     ShardFixture restored = new ShardFixture(2);
     for (ShardState state : states) {
@@ -225,7 +225,7 @@ class RecoveredTransactionTest {
     holdDecisions();
     client.append("a", localKey, remoteKey);
     fixture.settle();
-    ShardState damaged = copyState(1);
+    ShardState damaged = copyState(fixture, 1);
     damaged.objects.setValue(remoteKey, new byte[] {'y'});
     startLeader(fixture, damaged, 2);
     fixture.releaseMessages();
@@ -254,30 +254,6 @@ class RecoveredTransactionTest {
       assertThat(fixture.readValue(localKey)).isEqualTo("ab");
     }
     fixture.checkQuiescence();
-  }
-
-  @Test
-  void choosingADivergedHistoryKeepsItsTransactionAtomic() {
-    TestShard shard = fixture.shards.get(0);
-    StateMachine olderState = shard.copyCommittedState();
-    holdDecisions();
-    client.append("a", localKey, remoteKey);
-    fixture.settle();
-    StateMachine divergedState = shard.copyCommittedState();
-
-    shard.replaceState(olderState);
-    shard.term = Epochs.raiseLinkEpoch(1, 1);
-    fixture.failOver(0);
-    fixture.advanceTime(Duration.ofSeconds(1));
-    fixture.releaseMessages();
-    fixture.advanceTime(Duration.ofSeconds(1));
-
-    shard.forceState(divergedState, 2);
-    fixture.failOver(0);
-    fixture.advanceTime(Duration.ofSeconds(5));
-
-    assertThat(List.of(fixture.readValue(localKey), fixture.readValue(remoteKey)))
-        .containsExactly("a", "a");
   }
 
   @Test

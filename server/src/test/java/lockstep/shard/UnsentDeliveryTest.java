@@ -83,13 +83,13 @@ class UnsentDeliveryTest {
   }
 
   @Test
-  void unseenValueIsNoAttemptAndIsARedeliveryIfItWasOvertaken() {
+  void unseenValueIsNoAttemptButARedelivery() {
     putValue();
     worker.call(new Operation.CancelDemand(channel));
     worker.deliveries.forEach(value -> worker.call(new Operation.Nack(value.id(), false)));
     redeliverValues();
     assertThat(listAttemptNumbers()).containsExactly(1, 1);
-    assertThat(survivor.deliveries).map(DeliveredValue::deliveryCount).containsExactly(2, 1);
+    assertThat(survivor.deliveries).map(DeliveredValue::deliveryCount).containsExactly(2, 2);
   }
 
   @Test

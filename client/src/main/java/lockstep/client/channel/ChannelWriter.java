@@ -151,7 +151,7 @@ final class ChannelWriter {
     Operation put =
         transducer == null
             ? new Operation.Put(name, encode(value, options))
-            : new Operation.PutAll(name, transformInput(transducer, value, options), 0, false);
+            : new Operation.PutAll(name, transformInput(transducer, value, options), 0);
     return submit(put, createHandler(listener));
   }
 
@@ -192,8 +192,7 @@ final class ChannelWriter {
     try {
       List<byte[]> outputs = transformInput(transducer, input, PutOptions.DEFAULTS);
       reservation.submit(
-          sequence -> new Operation.PutAll(name, outputs, sequence, false),
-          createHandler(listener));
+          sequence -> new Operation.PutAll(name, outputs, sequence), createHandler(listener));
     } catch (RuntimeException | Error e) {
       reservation.cancel();
       throw e;
@@ -336,7 +335,7 @@ final class ChannelWriter {
   }
 
   boolean probeClosed() {
-    Operation emptyPut = new Operation.PutAll(name, List.of(), 0, false);
+    Operation emptyPut = new Operation.PutAll(name, List.of(), 0);
     boolean isClosed = execute(emptyPut, this::describePut, RemoteChannel::isClosedResult).await();
     wasClosed.set(isClosed);
     return isClosed;

@@ -113,7 +113,7 @@ public final class ClientCore {
     } else if (operation instanceof Operation.Settlement) {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
-    } else if (operation.isPut() || operation instanceof Operation.BatchPut) {
+    } else if (operation.isPut() || operation instanceof Operation.PutAll) {
       commands.addPut(request, request.encodedBytes);
     } else {
       commands.addBounded(request, request.encodedBytes);

@@ -327,7 +327,7 @@ final class ClientSession {
     if (request.operation instanceof Operation.PutReserved put) {
       request.operation = new Operation.PutReserved(put.channel(), 0, put.value());
     } else if (request.operation instanceof Operation.PutAll put) {
-      request.operation = new Operation.PutAll(put.channel(), put.values(), 0, false);
+      request.operation = new Operation.PutAll(put.channel(), put.values(), 0);
     }
     window.add(request);
   }

@@ -55,7 +55,7 @@ final class DeferredWrites {
   /** Returns whether {@code operation} must not overtake an earlier put on its channel. */
   static boolean isWrite(Operation operation) {
     return operation.isPut()
-        || operation instanceof Operation.BatchPut
+        || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve
         || operation instanceof Operation.CloseChannel

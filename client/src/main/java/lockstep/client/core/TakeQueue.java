@@ -245,7 +245,7 @@ final class TakeQueue {
     List<Take> takes = new ArrayList<>(run);
     run.clear();
     session.submitInternal(
-        new Operation.ReduceDemand(channel, takes.size()),
+        new Operation.ReduceDemand(channel, takes.size(), 0),
         ClientScheduler.NEVER,
         new ResultHandler() {
           @Override

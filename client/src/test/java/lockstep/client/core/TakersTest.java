@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TakersTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
   private static final Operation CANCEL_DEMAND = new Operation.CancelDemand(CHANNEL);
-  private static final Operation REDUCE_DEMAND = new Operation.ReduceDemand(CHANNEL, 1);
+  private static final Operation REDUCE_DEMAND = new Operation.ReduceDemand(CHANNEL, 1, 0);
   private static final Result DONE = new Result.Done();
   private static final Result PROMISE_RESULT =
       new Result.ChannelOpened(new ChannelBuffer(ChannelBuffer.Kind.PROMISE, 1));

@@ -23,6 +23,7 @@ import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Link;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
 import lockstep.simulation.environment.Scheduler;
@@ -184,14 +185,14 @@ final class BackupClient {
     }
 
     private ShardState decodeState(int shard, byte[] snapshot) {
-      ShardState state = new ShardState(shard, shardCount);
       try {
-        state.restoreSnapshot(
+        return ShardStateMachineFactory.readState(
+            shard,
+            shardCount,
             new ByteArrayInputStream(snapshot, SNAPSHOT_PREFIX_BYTES, snapshot.length));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
-      return state;
     }
 
     private void recordCut() {

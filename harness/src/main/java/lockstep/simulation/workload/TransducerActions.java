@@ -89,7 +89,7 @@ final class TransducerActions {
             .limit(scheduler.getRandom().nextInt(4))
             .mapToObj(ProgramRun.LONG_CODEC::encode)
             .toList();
-    return new Operation.PutAll(channel.name(), values, reservationSequence, false);
+    return new Operation.PutAll(channel.name(), values, reservationSequence);
   }
 
   private void submitOperation(Channel channel, Operation operation) {

@@ -20,11 +20,19 @@ public final class ArrivalTimes {
   private static final int RANGES_PER_MERGE = 64;
 
   /** The values from {@code firstId} to the next range arrived between the two times. */
-  record Range(long firstId, long startMillis, long endMillis) {}
+  public record Range(long firstId, long startMillis, long endMillis) {}
 
-  final List<Range> ranges = new ArrayList<>();
+  private final List<Range> ranges = new ArrayList<>();
 
   ArrivalTimes() {}
+
+  public List<Range> copyRanges() {
+    return List.copyOf(ranges);
+  }
+
+  public void restoreRanges(List<Range> restored) {
+    ranges.addAll(restored);
+  }
 
   public boolean isEmpty() {
     return ranges.isEmpty();

@@ -1,9 +1,7 @@
 package lockstep.shard.channel;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.List;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -20,11 +18,6 @@ public final class ChannelRequests {
   private static final Result DONE = ChannelMatcher.DONE;
   private static final Result CLOSED = ChannelMatcher.CLOSED;
   private static final Result WOULD_BLOCK = ChannelMatcher.WOULD_BLOCK;
-
-  /**
-   * The reservation of a session between its {@link Operation.StartClose} and the end of its puts.
-   */
-  static final long CLOSING_RESERVATION = Long.MAX_VALUE;
 
   private final ChannelTable table;
 
@@ -50,15 +43,10 @@ public final class ChannelRequests {
   }
 
   private Result applyToAbsentChannel(Session session, Operation.ChannelOperation operation) {
-    if (operation instanceof Operation.ChannelCreation create) {
-      ChannelBuffer buffer = requireNonNullElse(create.buffer(), ChannelBuffer.UNBUFFERED);
-      table.channels.put(create.channel(), new Channel(create.channel(), ++table.lastId, buffer));
-      if (create instanceof Operation.CreateChannel creation) {
-        table.expiries.setTtl(creation.channel(), creation.ttl());
-      }
-      if (create instanceof Operation.CreateExpiringChannel expiring) {
-        table.expiries.setTtl(expiring.channel(), expiring.ttl());
-      }
+    if (operation instanceof Operation.CreateChannel creation) {
+      ChannelBuffer buffer = requireNonNullElse(creation.buffer(), ChannelBuffer.UNBUFFERED);
+      table.addChannel(new ValueQueue(creation.channel(), ++table.lastId, buffer));
+      table.expiries.setTtl(creation.channel(), creation.ttl());
       return new Result.ChannelOpened(buffer);
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, operation.channel());
@@ -71,7 +59,7 @@ public final class ChannelRequests {
       Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.Put put) {
       return putValue(channel, session, sequence, put);
-    } else if (operation instanceof Operation.BatchPut put) {
+    } else if (operation instanceof Operation.PutAll put) {
       return putValues(channel, session, sequence, put);
     } else if (operation instanceof Operation.Settlement settlement) {
       return endDelivery(channel, session, settlement);
@@ -80,16 +68,11 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.ReduceDemand reduction) {
-      return reduceDemand(channel, session, reduction.count());
-    } else if (operation instanceof Operation.UndoDeliveries undo) {
-      return undoDeliveries(channel, session, undo);
+      return reduceDemand(channel, session, reduction);
+
     } else if (operation instanceof Operation.Poll) {
       endNotices(channel, session, 1);
-      Result result = pollValue(channel, session);
-      if (result instanceof Result.Closed) {
-        table.matcher.recordReportedEnd(channel);
-      }
-      return result;
+      return pollValue(channel, session);
     } else if (operation instanceof Operation.ReleaseNotices) {
       endNotices(channel, session, Integer.MAX_VALUE);
       return DONE;
@@ -97,13 +80,9 @@ public final class ChannelRequests {
       endNotices(channel, session, Math.max(reduction.count(), 0));
       return DONE;
     } else if (operation instanceof Operation.Peek) {
-      return channel.hasValue()
-              || channel.isAwaitingParts()
-              || channel.countUnmatchedTransactions() > 0
-          ? DONE
-          : describeEmptyChannel(channel, session);
-    } else if (operation instanceof Operation.AwaitNotice
-        || operation instanceof Operation.AwaitValue) {
+      return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
+
+    } else if (operation instanceof Operation.AwaitNotice) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
       return applyOffer(channel, session, sequence, offer);
@@ -113,31 +92,29 @@ public final class ChannelRequests {
       return putReservedValue(channel, session, sequence, put);
     } else if (operation instanceof Operation.CancelReservation cancel) {
       channel.endReservation(session.getId(), cancel.reservationSequence());
-      return channel.isClosed && table.getLogFormatVersion() > 2 ? CLOSED : DONE;
+      return channel.isClosed ? CLOSED : DONE;
     } else if (operation instanceof Operation.StartClose) {
       if (!channel.isClosed) {
-        table.getTaker(session.getId()).subscribe(channel).addReservation(CLOSING_RESERVATION);
+        table
+            .getTaker(session.getId())
+            .subscribe(channel)
+            .addReservation(Subscription.CLOSING_RESERVATION);
       }
-      return closeChannel(channel, session, sequence, new Operation.CloseChannel(channel.name));
+      return closeChannel(channel, session, sequence);
     } else if (operation instanceof Operation.FinishClose) {
-      channel.endReservation(session.getId(), CLOSING_RESERVATION);
+      channel.endReservation(session.getId(), Subscription.CLOSING_RESERVATION);
       return DONE;
-    } else if (operation instanceof Operation.FlushPuts) {
-      table.matcher.flushParkedPuts(channel, session.getId());
-      return DONE;
-    } else if (operation instanceof Operation.AwaitClose) {
-      return channel.isClosed ? DONE : parkRequest(channel, session, sequence, operation);
-    } else if (operation instanceof Operation.CloseChannel close) {
+
+    } else if (operation instanceof Operation.CloseChannel) {
       // A StartClose may have overtaken this close, which follows all earlier puts.
-      channel.endReservation(session.getId(), CLOSING_RESERVATION);
-      return closeChannel(channel, session, sequence, close);
+      channel.endReservation(session.getId(), Subscription.CLOSING_RESERVATION);
+      return closeChannel(channel, session, sequence);
     } else if (operation instanceof Operation.SetChannelTtl setTtl) {
       table.expiries.setTtl(channel.name, setTtl.ttl());
       return DONE;
     } else if (operation instanceof Operation.CreateChannel creation) {
       return openChannel(channel, creation.buffer());
-    } else if (operation instanceof Operation.ChannelCreation) {
-      return new Result.ChannelOpened(channel.buffer);
+
     } else if (operation instanceof Operation.GetStatistics) {
       return new Result.Statistics(table.createStatistics(channel));
     }
@@ -145,34 +122,28 @@ public final class ChannelRequests {
   }
 
   private static Result openChannel(Channel channel, @Nullable ChannelBuffer buffer) {
-    if (buffer == null || !buffer.conflictsWith(channel.buffer)) {
-      return new Result.ChannelOpened(channel.buffer);
+    if (buffer == null || !buffer.conflictsWith(channel.queue.buffer)) {
+      return new Result.ChannelOpened(channel.queue.buffer);
     }
     return new Result.Failed(
         FailureKind.FUNCTION_REJECTED,
         ("channel %s already exists with %s, so it cannot be opened with %s; omit the buffer to use the"
                 + " channel as it is, or drain and delete it, and create it again")
-            .formatted(channel.name, channel.buffer.describe(), buffer.describe()));
+            .formatted(channel.name, channel.queue.buffer.describe(), buffer.describe()));
   }
 
-  private @Nullable Result closeChannel(
-      Channel channel, Session session, long sequence, Operation.CloseChannel close) {
-    if (!channel.isClosed) {
-      table.matcher.announceClose(channel, session.getId());
-    }
+  private @Nullable Result closeChannel(Channel channel, Session session, long sequence) {
     channel.isClosed = true;
-    if (close.flushesPuts()) {
-      table.matcher.flushParkedPuts(channel, session.getId());
-    }
-    ParkedRequest.parkRequest(table, channel, session, sequence, close);
+    ParkedRequest.parkRequest(
+        table, channel, session, sequence, new Operation.CloseChannel(channel.name));
     return null;
   }
 
   private @Nullable Result putValue(
       Channel channel, Session session, long sequence, Operation.Put put) {
-    if (channel.refusesPut(session.getId(), put)) {
+    if (channel.refusesPut(session.getId())) {
       return CLOSED;
-    } else if (!canAdmitWrite(channel, false)) {
+    } else if (!canAdmitWrite(channel)) {
       return parkRequest(channel, session, sequence, put);
     }
     table.appendValue(channel, put.value());
@@ -180,39 +151,20 @@ public final class ChannelRequests {
   }
 
   private @Nullable Result putValues(
-      Channel channel, Session session, long sequence, Operation.BatchPut put) {
-    boolean hasReservation = channel.endReservation(session.getId(), put.reservationSequence());
-    boolean isClosed = channel.refusesPut(session.getId(), put);
-    if (put instanceof Operation.PutAccumulated accumulated && accumulated.flushesOutputs()) {
-      table.matcher.flushAccumulatedPuts(channel, session.getId());
-    }
-    if (put.channelId() != 0 && put.channelId() != channel.id) {
-      return isClosed ? CLOSED : new Result.ChannelIdentified(channel.id);
-    }
-    if (put instanceof Operation.PutPart part && part.index() > 0) {
-      // The put is already pending, so a close does not refuse it.
-      if (channel.parkedWrites.stream().anyMatch(parked -> parked.isPartOf(session, part))) {
-        return parkRequest(channel, session, sequence, put);
-      }
-    } else if (!hasReservation) {
-      boolean mustWait =
-          put.isContinuation()
-              ? channel.parkedWrites.stream()
-                  .anyMatch(parked -> parked.session.equals(session) && parked.operation.isPut())
-              : !canAdmitWrite(channel, false);
-      if (isClosed) {
+      Channel channel, Session session, long sequence, Operation.PutAll put) {
+    if (!channel.endReservation(session.getId(), put.reservationSequence())) {
+      if (channel.refusesPut(session.getId())) {
         return CLOSED;
-      } else if (mustWait && put.isPut()) {
+      } else if (put.isPut() && !canAdmitWrite(channel)) {
         return parkRequest(channel, session, sequence, put);
       }
     }
-    return table.matcher.applyBatch(
-        channel, session.getId(), sequence, put, /* wasParked= */ false);
+    put.values().forEach(value -> table.appendValue(channel, value));
+    return DONE;
   }
 
-  private boolean canAdmitWrite(Channel channel, boolean countsAwaits) {
-    return channel.parkedWrites.isEmpty()
-        && channel.hasRoom(countsAwaits, table.getLogFormatVersion());
+  private static boolean canAdmitWrite(Channel channel) {
+    return channel.parkedWrites.isEmpty() && channel.hasRoom(/* isReservation= */ false);
   }
 
   /**
@@ -220,50 +172,37 @@ public final class ChannelRequests {
    */
   private @Nullable Result applyOffer(
       Channel channel, Session session, long sequence, Operation.Offer offer) {
-    boolean canPark = table.getLogFormatVersion() > 2;
-    Result result = offerValue(channel, offer.value(), /* countsAwaits= */ !canPark);
-    return canPark
-            && result instanceof Result.WouldBlock
-            && channel.isUnbuffered()
-            && channel.countFreeAwaits() > 0
-        ? parkRequest(channel, session, sequence, offer)
-        : result;
-  }
-
-  private Result offerValue(Channel channel, byte[] value, boolean countsAwaits) {
     if (channel.isClosed) {
       return CLOSED;
-    } else if (!canAdmitWrite(channel, countsAwaits)) {
-      return WOULD_BLOCK;
+    } else if (canAdmitWrite(channel)) {
+      table.appendValue(channel, offer.value());
+      return DONE;
     }
-    table.appendValue(channel, value);
-    return DONE;
+    return channel.queue.isUnbuffered() && channel.countFreeAwaits() > 0
+        ? parkRequest(channel, session, sequence, offer)
+        : WOULD_BLOCK;
   }
 
   private @Nullable Result reserveRoom(
       Channel channel, Session session, long sequence, Operation.Reserve reserve) {
-    if (channel.isUnbuffered() && table.getLogFormatVersion() > 3) {
+    if (channel.queue.isUnbuffered()) {
       return new Result.Failed(
           FailureKind.FUNCTION_REJECTED,
           ChannelBuffer.describeUnbufferedRefusal(channel.name, "a put in alts!"));
     } else if (channel.isClosed) {
       return CLOSED;
-    } else if (!canAdmitWrite(channel, true)) {
+    } else if (!canAdmitWrite(channel)) {
       return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
     }
     table.getTaker(session.getId()).subscribe(channel).addReservation(sequence);
-    return table.matcher.describeReservation(channel);
+    return DONE;
   }
 
   private @Nullable Result putReservedValue(
       Channel channel, Session session, long sequence, Operation.PutReserved put) {
-    int version = table.getLogFormatVersion();
+
     if (!channel.endReservation(session.getId(), put.reservationSequence())) {
       return putValue(channel, session, sequence, new Operation.Put(put.channel(), put.value()));
-    } else if (version > 2 && channel.isUnbuffered() && !channel.hasFreeTaker(false)) {
-      return channel.hasFreeTaker(true)
-          ? parkRequest(channel, session, sequence, new Operation.Offer(put.channel(), put.value()))
-          : WOULD_BLOCK;
     }
     table.appendValue(channel, put.value());
     return DONE;
@@ -296,24 +235,22 @@ public final class ChannelRequests {
         || demand.count() > Limits.MAX_HELD_DELIVERIES - taker.outstandingCount) {
       return createHeldLimitFailure(channel);
     }
-    if (table.getLogFormatVersion() < 3) {
-      taker.deletedChannels.remove(channel.name);
-    }
+
     taker.subscribe(channel).addDemand(demand.count());
     if (channel.wasDrained) {
       table.reportDrained(session.getId(), channel);
     }
-    return channel.isPromise() && table.getLogFormatVersion() > 1
-        ? new Result.ChannelOpened(channel.buffer)
-        : DONE;
+    return channel.queue.isPromise() ? new Result.ChannelOpened(channel.queue.buffer) : DONE;
   }
 
-  private static Result reduceDemand(Channel channel, Session session, int maxCount) {
+  private static Result reduceDemand(
+      Channel channel, Session session, Operation.ReduceDemand reduction) {
     Subscription subscription = channel.subscriptions.get(session.getId());
-    if (subscription == null || maxCount <= 0) {
+    if (subscription == null) {
       return new Result.DemandReduced(0);
     }
-    int count = Math.min(maxCount, subscription.getDemand());
+    int maxCount = subscription.getDemand() - Math.max(reduction.retainedCount(), 0);
+    int count = Math.max(Math.min(reduction.count(), maxCount), 0);
     subscription.addDemand(-count);
     return new Result.DemandReduced(count);
   }
@@ -357,32 +294,9 @@ public final class ChannelRequests {
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;
   }
 
-  private static Result undoDeliveries(
-      Channel channel, Session session, Operation.UndoDeliveries undo) {
-    if (!channel.canReturnValues(undo.entries().size())) {
-      return WOULD_BLOCK;
-    }
-    long matchNumber = channel.matchCount - undo.entries().size();
-    for (Operation.UndoDeliveries.Entry entry : undo.entries()) {
-      HeldDelivery held = channel.deliveries.findEntry(entry.valueId());
-      if (held == null
-          || held.attempt != entry.attempt()
-          || held.matchNumber != ++matchNumber
-          || held.isLocked
-          || !held.isHeldBy(session.getId())) {
-        return WOULD_BLOCK;
-      }
-    }
-    for (Operation.UndoDeliveries.Entry entry : undo.entries()) {
-      channel.returnDelivery(requireNonNull(channel.deliveries.findEntry(entry.valueId())), false);
-    }
-    channel.matchCount -= undo.entries().size();
-    return DONE;
-  }
-
   private Result endDelivery(Channel channel, Session session, Operation.Settlement settlement) {
     DeliveryId id = settlement.delivery();
-    if (channel.isPromise()) {
+    if (channel.queue.isPromise()) {
       return DONE;
     }
     HeldDelivery held = channel.findDelivery(id);
@@ -398,22 +312,19 @@ public final class ChannelRequests {
       throw new IllegalStateException("delivery " + id + " is locked by a transaction");
     }
     if (settlement instanceof Operation.Nack nack) {
-      if (nack.isFailure() || table.getLogFormatVersion() < 3) {
-        channel.returnDelivery(held, nack.isFailure());
-      } else if (undoDeliveries(channel, session, Operation.UndoDeliveries.of(List.of(id)))
-          .equals(WOULD_BLOCK)) {
-        channel.returnWithoutAttempt(held);
-      }
+      channel.returnDelivery(held, nack.isFailure());
     } else if (settlement instanceof Operation.StartAttempt) {
       held.isAttemptStarted = true;
       return new Result.AttemptStarted(
-          held.delivery.deliveryCount() - channel.unattemptedCounts.get(id.valueId()));
+          held.delivery.deliveryCount() - channel.queue.unattemptedCounts.get(id.valueId()));
     } else if (settlement instanceof Operation.DelayedNack nack) {
-      channel.delayDelivery(
-          held, table.delays, nack.delayMillis(), /* isFailure= */ true, nack.failure());
+      channel.removeDelivery(held);
+      channel.queue.delayValue(
+          held.delivery, table.delays, nack.delayMillis(), /* isFailure= */ true, nack.failure());
     } else if (settlement instanceof Operation.Postpone postpone) {
-      channel.delayDelivery(
-          held, table.delays, postpone.delayMillis(), /* isFailure= */ false, null);
+      channel.removeDelivery(held);
+      channel.queue.delayValue(
+          held.delivery, table.delays, postpone.delayMillis(), /* isFailure= */ false, null);
     } else if (settlement instanceof Operation.Ack) {
       channel.acknowledgeDelivery(held);
     }
@@ -431,16 +342,12 @@ public final class ChannelRequests {
       taker.subscriptions.remove(channel.name);
       taker.outstandingCount -= subscription.getDemand() + subscription.deliveries.size();
       if (subscription.getDemand() > 0
-          || (table.getLogFormatVersion() > 2
-              && subscription.deliveries.stream().anyMatch(held -> held.number > 0))) {
+          || subscription.deliveries.stream().anyMatch(held -> held.number > 0)) {
         taker.deletedChannels.put(channel.name, table.getNextSequence(taker.sessionId));
         table.reportDrained(taker.sessionId, channel);
       }
     }
-    table.delays.removeChannel(channel);
-    table.stagedPuts.removeChannel(channel.name);
-    table.untakenPuts.removePutsBelow(channel.name, Long.MAX_VALUE);
-    channel.exclusiveReservationCount = 0;
+    table.delays.removeQueue(channel.queue);
     table.expiries.removeTtl(channel.name);
     table.channels.remove(channel.name);
     table.listener.onSettled(channel);

@@ -16,17 +16,17 @@ public final class DelaySchedule {
   static final long UNSCHEDULED = Long.MAX_VALUE;
 
   /** A delayed put that arrived after the last reading of the clock, which may be long ago. */
-  record UnstartedPut(Channel channel, long id, byte[] value) {}
+  record UnstartedPut(ValueQueue queue, long id, byte[] value) {}
 
   final List<UnstartedPut> unstartedPuts = new ArrayList<>();
 
   /** The channels that have a delayed put, or whose first delayed value is not due. */
-  private final TreeSet<Channel> channels =
+  private final TreeSet<ValueQueue> queues =
       new TreeSet<>(
-          Comparator.<Channel>comparingLong(channel -> channel.scheduledMillis)
-              .thenComparingLong(channel -> channel.id));
+          Comparator.<ValueQueue>comparingLong(queue -> queue.scheduledMillis)
+              .thenComparingLong(queue -> queue.id));
 
-  long clockMillis;
+  private long clockMillis;
   private long valueCount;
 
   /** An upper bound of all due times. It is not replicated. */
@@ -40,7 +40,7 @@ public final class DelaySchedule {
 
   /** Returns the time at which the next channel gets a due value, or {@link Long#MAX_VALUE}. */
   public long getNextDueMillis() {
-    return channels.isEmpty() ? UNSCHEDULED : channels.first().scheduledMillis;
+    return queues.isEmpty() ? UNSCHEDULED : queues.first().scheduledMillis;
   }
 
   /** Returns false if no value waits for the clock to advance. */
@@ -53,107 +53,112 @@ public final class DelaySchedule {
     return !unstartedPuts.isEmpty() || getNextDueMillis() <= clockMillis;
   }
 
+  public void setClockMillis(long millis) {
+    clockMillis = millis;
+  }
+
   long computeDueMillis(long delayMillis) {
     // The clock's reading was rounded down.
     return clockMillis + delayMillis + 1;
   }
 
-  void addUnstartedPut(Channel channel, long id, byte[] value) {
-    unstartedPuts.add(new UnstartedPut(channel, id, value));
-    channel.unstartedPutCount++;
-    channel.byteCount += value.length;
+  public void addUnstartedPut(ValueQueue queue, long id, byte[] value) {
+    unstartedPuts.add(new UnstartedPut(queue, id, value));
+    queue.unstartedPutCount++;
+    queue.byteCount += value.length;
   }
 
   /**
    * Starts the delays of the puts that have arrived since the previous reading. Returns the
-   * channels that this found to have a newly due value, which {@link #pollDueChannel} will not
+   * channels that this found to have a newly due value, which {@link #pollDueQueue} will not
    * report.
    */
-  List<Channel> startDelays() {
-    List<Channel> dueChannels = new ArrayList<>();
+  public List<ValueQueue> startDelays() {
+    List<ValueQueue> dueQueues = new ArrayList<>();
     for (UnstartedPut put : unstartedPuts) {
       long dueMillis = computeDueMillis(Envelope.parse(put.value).delayMillis());
-      put.channel.unstartedPutCount--;
-      boolean hadDueValue = put.channel.hasDueValue;
-      addPut(put.channel, new DelayedValue(dueMillis, put.id, 0, 0, put.value));
-      if (put.channel.hasDueValue && !hadDueValue) {
-        dueChannels.add(put.channel);
+      put.queue.unstartedPutCount--;
+      boolean hadDueValue = put.queue.hasDueValue;
+      addPut(put.queue, new DelayedValue(dueMillis, put.id, 0, 0, put.value));
+      if (put.queue.hasDueValue && !hadDueValue) {
+        dueQueues.add(put.queue);
       }
     }
     unstartedPuts.clear();
-    return dueChannels;
+    return dueQueues;
   }
 
-  void addPut(Channel channel, DelayedValue put) {
-    channel.delayedPuts.add(put);
-    countValue(channel, put);
+  void addPut(ValueQueue queue, DelayedValue put) {
+    queue.delayedPuts.add(put);
+    countValue(queue, put);
   }
 
-  /** Removes the first delayed put of {@code channel} if it is due, and returns its value. */
-  byte @Nullable [] pollDuePut(Channel channel) {
-    DelayedValue first = channel.delayedPuts.peek();
+  /** Removes the first delayed put of {@code queue} if it is due, and returns its value. */
+  public byte @Nullable [] pollDuePut(ValueQueue queue) {
+    DelayedValue first = queue.delayedPuts.peek();
     if (first == null || first.dueMillis() > clockMillis) {
       return null;
     }
-    channel.delayedPuts.remove();
+    queue.delayedPuts.remove();
+    queue.byteCount -= first.value().length;
     valueCount--;
     return first.value();
   }
 
-  void addValue(Channel channel, DelayedValue value) {
-    channel.delayedValues.add(value);
-    countValue(channel, value);
+  void addValue(ValueQueue queue, DelayedValue value) {
+    queue.delayedValues.add(value);
+    countValue(queue, value);
   }
 
-  private void countValue(Channel channel, DelayedValue value) {
+  private void countValue(ValueQueue queue, DelayedValue value) {
     lastDueMillis = Math.max(valueCount++ == 0 ? 0 : lastDueMillis, value.dueMillis());
-    updateChannel(channel);
+    updateQueue(queue);
   }
 
-  /** Requires {@link Channel#hasDueValue}. */
-  BufferedValue removeDueValue(Channel channel) {
-    DelayedValue due = channel.delayedValues.remove();
+  /** Requires {@link ValueQueue#hasDueValue}. */
+  BufferedValue removeDueValue(ValueQueue queue) {
+    DelayedValue due = queue.delayedValues.remove();
     valueCount--;
-    updateChannel(channel);
+    updateQueue(queue);
     return new BufferedValue(due.id(), due.attempt(), due.failureCount(), due.value());
   }
 
   /** Forgets a deleted channel. */
-  void removeChannel(Channel channel) {
-    valueCount -= channel.delayedValues.size() + channel.delayedPuts.size();
-    unstartedPuts.removeIf(put -> put.channel.equals(channel));
-    channels.remove(channel);
+  public void removeQueue(ValueQueue queue) {
+    valueCount -= queue.delayedValues.size() + queue.delayedPuts.size();
+    unstartedPuts.removeIf(put -> put.queue.equals(queue));
+    queues.remove(queue);
   }
 
   /** Returns a channel whose first delayed value has become due, or null if there is none left. */
-  @Nullable Channel pollDueChannel() {
+  public @Nullable ValueQueue pollDueQueue() {
     if (getNextDueMillis() > clockMillis) {
       return null;
     }
-    Channel channel = channels.first();
-    updateChannel(channel);
-    return channel;
+    ValueQueue queue = queues.first();
+    updateQueue(queue);
+    return queue;
   }
 
   /** Must follow {@link #pollDuePut}. */
-  void updateChannel(Channel channel) {
-    DelayedValue first = channel.delayedValues.peek();
-    scheduleChannel(channel, first != null && first.dueMillis() <= clockMillis);
+  public void updateQueue(ValueQueue queue) {
+    DelayedValue first = queue.delayedValues.peek();
+    scheduleQueue(queue, first != null && first.dueMillis() <= clockMillis);
   }
 
-  /** Without {@code hasDueValue}, a value that is due waits for {@link #pollDueChannel}. */
-  void scheduleChannel(Channel channel, boolean hasDueValue) {
-    DelayedValue first = channel.delayedValues.peek();
-    channel.hasDueValue = hasDueValue;
-    long millis = first == null || channel.hasDueValue ? UNSCHEDULED : first.dueMillis();
-    if (!channel.delayedPuts.isEmpty()) {
-      millis = Math.min(millis, channel.delayedPuts.element().dueMillis());
+  /** Without {@code hasDueValue}, a value that is due waits for {@link #pollDueQueue}. */
+  public void scheduleQueue(ValueQueue queue, boolean hasDueValue) {
+    DelayedValue first = queue.delayedValues.peek();
+    queue.hasDueValue = hasDueValue;
+    long millis = first == null || queue.hasDueValue ? UNSCHEDULED : first.dueMillis();
+    if (!queue.delayedPuts.isEmpty()) {
+      millis = Math.min(millis, queue.delayedPuts.element().dueMillis());
     }
-    if (millis != channel.scheduledMillis) {
-      channels.remove(channel);
-      channel.scheduledMillis = millis;
+    if (millis != queue.scheduledMillis) {
+      queues.remove(queue);
+      queue.scheduledMillis = millis;
       if (millis != UNSCHEDULED) {
-        channels.add(channel);
+        queues.add(queue);
       }
     }
   }

@@ -16,9 +16,6 @@ final class HeldDelivery extends IdTable.Entry {
   /** The taker's delivery number, or 0 if the value was the result of a poll. */
   final long number;
 
-  /** The {@link Channel#matchCount} after this delivery, or 0 before format 3. */
-  long matchNumber;
-
   /** Null if the taker expired while the delivery was locked. */
   @Nullable Subscription holder;
 

@@ -7,7 +7,7 @@ import lockstep.protocol.Result;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 
-/** A put, an offer, a reservation, a close, or a wait for a value or a close, in a channel. */
+/** A put, an offer, a reservation, a close, or a wait for a value, in a channel. */
 final class ParkedRequest implements PendingRequest {
   private static final int OVERHEAD_BYTES = 16;
 
@@ -52,64 +52,10 @@ final class ParkedRequest implements PendingRequest {
     table.sessions.completeRequest(session, sequence, result);
   }
 
-  /** Admits accumulated outputs even without room: they may contain acknowledged inputs. */
   @Override
   public void cancel() {
-    List<ParkedRequest> continuations = findContinuations();
-    if (isAdmittedAtSessionEnd()) {
-      table.matcher.applyParkedWrite(channel, this);
-    } else {
-      leaveQueue();
-    }
-    for (ParkedRequest continuation : continuations) {
-      if (continuation.isAdmittedAtSessionEnd()) {
-        table.matcher.applyParkedWrite(channel, continuation);
-      } else {
-        continuation.complete(new Result.NotApplied());
-      }
-    }
-    table.matcher.settleChannel(channel);
-  }
-
-  private boolean isAdmittedAtSessionEnd() {
-    return table.getLogFormatVersion() > 2
-        && operation instanceof Operation.BatchPut put
-        && put.isAccumulated();
-  }
-
-  /** The continuations of a plain put, such as a transducer's final outputs, only follow it. */
-  @Override
-  public void cancelInOpenSession() {
-    if (operation instanceof Operation.BatchPut) {
-      findContinuations().forEach(request -> request.complete(new Result.NotApplied()));
-    }
     leaveQueue();
     table.matcher.settleChannel(channel);
-  }
-
-  /** As in {@link Operation.BatchPut#isContinuation}. */
-  boolean isContinuation() {
-    return operation instanceof Operation.BatchPut put && put.isContinuation();
-  }
-
-  /** Returns whether this belongs to the same put as {@code part} of {@code partSession}. */
-  boolean isPartOf(Session partSession, Operation.PutPart part) {
-    return session.equals(partSession)
-        && operation instanceof Operation.PutPart parked
-        && parked.putId() == part.putId();
-  }
-
-  /** Returns the parked requests that are admitted or cancelled together with this one. */
-  List<ParkedRequest> findContinuations() {
-    if (channel.parkedContinuationCount == 0 || table.getLogFormatVersion() < 3) {
-      return List.of();
-    }
-    return channel.parkedWrites.stream()
-        .filter(request -> request.session.equals(session) && request.operation.isPut())
-        .dropWhile(request -> !request.equals(this))
-        .skip(1)
-        .takeWhile(ParkedRequest::isContinuation)
-        .toList();
   }
 
   @Override
@@ -134,7 +80,7 @@ final class ParkedRequest implements PendingRequest {
     if (hasValue()) {
       channel.parkedOfferCount += isOffer() ? delta : 0;
       channel.parkedPutCount += delta;
-      channel.parkedContinuationCount += isContinuation() ? delta : 0;
+
     } else if (isAwait()) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);
     }
@@ -155,18 +101,18 @@ final class ParkedRequest implements PendingRequest {
     } else if (operation instanceof Operation.Offer offer) {
       return List.of(offer.value());
     }
-    return operation instanceof Operation.BatchPut put ? put.values() : List.of();
+    return operation instanceof Operation.PutAll put ? put.values() : List.of();
   }
 
   private boolean isAwait() {
-    return operation instanceof Operation.AwaitNotice || operation instanceof Operation.AwaitValue;
+    return operation instanceof Operation.AwaitNotice;
   }
 
   private Set<ParkedRequest> getQueue() {
     if (isAwait()) {
       return channel.parkedAwaits;
     }
-    return operation instanceof Operation.CloseChannel || operation instanceof Operation.AwaitClose
+    return operation instanceof Operation.CloseChannel
         ? channel.parkedCloses
         : channel.parkedWrites;
   }

@@ -7,15 +7,12 @@ import lockstep.protocol.Operation;
 
 /** What one session has outstanding on one channel. It exists only while that is something. */
 final class Subscription {
-  /** Marks a reservation that later writes wait for. */
-  static final long EXCLUSIVE_FLAG = 1L << 61;
 
   /**
-   * Marks a reservation that only delays the end of the channel, and uses no room. It is set in
-   * {@link ChannelRequests#CLOSING_RESERVATION} and {@link
-   * Operation.AwaitClose#RESERVATION_SEQUENCE}.
+   * The reservation of a session between its {@link Operation.StartClose} and the end of its puts.
+   * It only delays the end of the channel, and uses no room.
    */
-  static final long CLOSING_FLAG = 1L << 62;
+  static final long CLOSING_RESERVATION = Long.MAX_VALUE;
 
   final Taker taker;
   final Channel channel;
@@ -23,7 +20,7 @@ final class Subscription {
   /** In no order. */
   final List<HeldDelivery> deliveries = new ArrayList<>();
 
-  /** The sequence numbers of the requests that reserved room, with their flags. */
+  /** The sequence numbers of the requests that reserved room. */
   final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
 
   private int demand;
@@ -109,21 +106,7 @@ final class Subscription {
   void addReservation(long sequence) {
     reservations.add(sequence);
     channel.sessionReservationCount++;
-    channel.closingReservationCount += isClosingReservation(sequence) ? 1 : 0;
-    channel.exclusiveReservationCount += isExclusiveReservation(sequence) ? 1 : 0;
-  }
-
-  private static boolean isExclusiveReservation(long sequence) {
-    return (sequence & EXCLUSIVE_FLAG) != 0 && !isClosingReservation(sequence);
-  }
-
-  static boolean isClosingReservation(long sequence) {
-    return (sequence & CLOSING_FLAG) != 0;
-  }
-
-  /** Returns whether the close of the channel waits for the session's final outputs. */
-  boolean delaysClose() {
-    return reservations.contains(Operation.AwaitClose.RESERVATION_SEQUENCE);
+    channel.closingReservationCount += sequence == CLOSING_RESERVATION ? 1 : 0;
   }
 
   boolean removeReservation(long sequence) {
@@ -131,8 +114,8 @@ final class Subscription {
       return false;
     }
     channel.sessionReservationCount--;
-    channel.closingReservationCount -= isClosingReservation(sequence) ? 1 : 0;
-    channel.exclusiveReservationCount -= isExclusiveReservation(sequence) ? 1 : 0;
+    channel.closingReservationCount -= sequence == CLOSING_RESERVATION ? 1 : 0;
+
     updateRegistration();
     return true;
   }

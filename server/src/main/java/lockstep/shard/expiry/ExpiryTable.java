@@ -130,9 +130,8 @@ public final class ExpiryTable {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    if (snapshot.getFormatVersion() > 1) {
-      snapshot.readAll(ENTRY_CODEC).forEach(this::addUnstartedEntry);
-      snapshot.readAll(ENTRY_CODEC).forEach(this::addStartedEntry);
-    }
+
+    snapshot.readAll(ENTRY_CODEC).forEach(this::addUnstartedEntry);
+    snapshot.readAll(ENTRY_CODEC).forEach(this::addStartedEntry);
   }
 }

@@ -133,7 +133,7 @@ final class ChannelChanges {
   }
 
   private static boolean isChange(Operation operation) {
-    return operation instanceof Operation.ChannelCreation
+    return operation instanceof Operation.CreateChannel
         || isClose(operation)
         || operation instanceof Operation.DeleteChannel;
   }
@@ -146,7 +146,7 @@ final class ChannelChanges {
     return isChange(operation)
         || operation instanceof Operation.FinishClose
         || operation.isPut()
-        || operation instanceof Operation.BatchPut
+        || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer
         || operation instanceof Operation.Reserve;
   }
@@ -161,14 +161,14 @@ final class ChannelChanges {
     Channel channel = state.channels.findChannel(operation.channel());
     return isOffer(operation)
         && channel != null
-        && channel.isFilledByReservations(state.channels.getLogFormatVersion())
+        && channel.isFilledByReservations()
         && StuckChannels.findStuckPutClaims(log, operation.channel()).isEmpty();
   }
 
   private boolean changesChannel(Operation.ChannelOperation operation) {
     Channel channel = state.channels.findChannel(operation.channel());
     return channel == null
-        ? operation instanceof Operation.ChannelCreation
+        ? operation instanceof Operation.CreateChannel
         : operation instanceof Operation.DeleteChannel
             || (isClose(operation) && !channel.isClosed());
   }

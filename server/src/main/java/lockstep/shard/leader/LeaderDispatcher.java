@@ -77,13 +77,16 @@ public final class LeaderDispatcher implements ShardLeader {
     log.executeInput(this::startTerm);
   }
 
+  /** Marks where the current format starts in the log. It must precede the first input. */
+  public void logFormatVersion() {
+    log.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
+  }
+
   /** Takes over what the previous term left. It precedes the first input of any kind. */
   private void startTerm() {
     if (!isStarted) {
       isStarted = true;
-      if (log.state.channels.getLogFormatVersion() < FormatVersion.CURRENT) {
-        log.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
-      }
+
       transactions.start();
     }
   }

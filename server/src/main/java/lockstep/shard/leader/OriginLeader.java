@@ -60,9 +60,6 @@ final class OriginLeader {
   /** The transactions that wait, in order, for the pool of transaction values. */
   private final Set<RunningTransaction> awaitingMemory = new LinkedHashSet<>();
 
-  /** The executed transactions that had a turn. Only these can wait long for a taker. */
-  private final Set<RunningTransaction> awaitingTaker = new LinkedHashSet<>();
-
   private final Consumer<RunningTransaction> onStopped = this::forgetTransaction;
   private long lastTransactionId;
 
@@ -241,7 +238,6 @@ final class OriginLeader {
             ++transaction.forwardCount,
             call,
             footprint,
-            transaction.canOverflow(),
             transaction.turnChannels,
             transaction.operation.fullChannels(),
             transaction.isRetry || transaction.operation.isOrdered(),
@@ -286,15 +282,6 @@ final class OriginLeader {
         && transaction.coordinator == source
         && transaction.attemptId == attemptId) {
       restartTransaction(transaction);
-    }
-  }
-
-  /** Reacts to the execution of {@code request}, whose result waits for its puts. */
-  void handleWithheld(RequestId request) {
-    RunningTransaction transaction =
-        request.origin() == state.shard ? findTransaction(request) : null;
-    if (transaction != null && !transaction.turnChannels.isEmpty()) {
-      awaitingTaker.add(transaction);
     }
   }
 
@@ -430,9 +417,7 @@ final class OriginLeader {
 
   private void forgetTransaction(RunningTransaction transaction) {
     window.recordEnd();
-    if (!awaitingTaker.isEmpty()) {
-      awaitingTaker.remove(transaction);
-    }
+
     if (!awaitingMemory.isEmpty()) {
       awaitingMemory.remove(transaction);
     }
@@ -486,15 +471,7 @@ final class OriginLeader {
             ? StuckTransactions.findTransactions(log, gateway, coordinator, parked)
             : Set.of();
     stuck.forEach(transaction -> setCharged(transaction, false));
-    int blockedCount = parked.getCount() + stuck.size();
-    for (RunningTransaction transaction : awaitingTaker) {
-      parked.removeTransaction(transaction);
-      transaction.turnChannels = List.of();
-      transaction.fullChannel = null;
-      setCharged(transaction, false);
-      blockedCount += stuck.contains(transaction) ? 0 : 1;
-    }
-    window.handleTick(nowNanos, blockedCount);
+    window.handleTick(nowNanos, parked.getCount() + stuck.size());
   }
 
   /**

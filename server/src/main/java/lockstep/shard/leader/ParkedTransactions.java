@@ -167,7 +167,6 @@ final class ParkedTransactions {
               findFullChannel(transaction, shard),
               turnChannels,
               transaction.waitRank,
-              transaction.listNeededChannels().size() > 1,
               transaction.failsFast);
       if (shard == log.state.shard) {
         localResponder.handleProbe(shard, probe);

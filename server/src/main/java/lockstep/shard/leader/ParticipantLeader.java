@@ -102,12 +102,11 @@ final class ParticipantLeader {
   /** Takes over the granted claims. Coordinators repeat the proposals that were only queued. */
   void start() {
     for (Claim claim : state.claims.copyClaims()) {
-      if (claim.isGranted()) {
-        RemoteAttempt attempt = adoptClaim(claim);
-        attempt.isInherited = true;
-        sendVote(attempt);
-        sendGrant(attempt, false);
-      }
+
+      RemoteAttempt attempt = adoptClaim(claim);
+      attempt.isInherited = true;
+      sendVote(attempt);
+      sendGrant(attempt, false);
     }
   }
 
@@ -120,7 +119,6 @@ final class ParticipantLeader {
                 claim.getStep(),
                 claim.getRank(),
                 claim.getFootprint(),
-                false,
                 claim.findRequest(state.shard)));
     scheduler.attachTicket(attempt, claim.getFootprint());
     scheduler.enqueueTicket(attempt, claim.getRank(), false);
@@ -194,11 +192,8 @@ final class ParticipantLeader {
       refuseAttempt(attempt);
       return true;
     }
-    Command.Grant grant = new Command.Grant(attempt.coordinator, attempt.proposal);
     log.appendCommand(
-        attempt.turnChannels.isEmpty()
-            ? grant
-            : new Command.GrantInTurn(grant, attempt.turnChannels));
+        new Command.Grant(attempt.coordinator, attempt.proposal, attempt.turnChannels));
     scheduler.holdKeys(attempt);
     attempt.startNanos = log.context.nanoTime();
     sendGrant(attempt, true);
@@ -256,7 +251,7 @@ final class ParticipantLeader {
     } else if (deliver.command() instanceof LinkCommand.Decision decision) {
       handleDecision(source, decision);
     } else {
-      handleOtherCommand(source, deliver.command());
+      handleRecoveryCommand(source, deliver.command());
     }
     if (transport.isAcknowledgementDue(source)) {
       transport.sendAcknowledgement(source);
@@ -283,10 +278,7 @@ final class ParticipantLeader {
     if (decision instanceof LinkCommand.Complete complete && complete.result() == null) {
       Claim claim = state.claims.findClaim(source, decision.attemptId());
       if (claim != null) {
-        RequestId request = adoptClaim(claim).proposal.request();
-        if (request != null) {
-          origin.handleWithheld(request);
-        }
+        adoptClaim(claim);
       }
     }
   }
@@ -317,8 +309,8 @@ final class ParticipantLeader {
         : new LinkCommand.Commit(apply, decision.position());
   }
 
-  /** Applies a command of format 1 or of a forced recovery, which may end claims. */
-  private void handleOtherCommand(int source, LinkCommand command) {
+  /** Applies a command of a forced recovery, which may end claims. */
+  private void handleRecoveryCommand(int source, LinkCommand command) {
     List<RemoteAttempt> affected =
         command instanceof LinkCommand.DropAttempts
             ? copyAttempts(source)
@@ -334,8 +326,7 @@ final class ParticipantLeader {
     log.appendCommand(new Command.Receive(source, command));
     blockedLinkKeys.remove(source);
     for (RemoteAttempt attempt : affected) {
-      Claim claim = state.claims.findClaim(source, attempt.getId());
-      if (claim == null || !claim.isGranted()) {
+      if (state.claims.findClaim(source, attempt.getId()) == null) {
         removeAttempt(attempt);
       }
     }

@@ -4,10 +4,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
-import lockstep.shard.channel.WaiterCounts;
 import lockstep.shard.leader.TurnQueue.Prober;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.ordering.KeyScheduler;
@@ -34,7 +32,7 @@ final class ProbeResponder {
   private final KeyScheduler scheduler;
   private final ChannelChanges channelChanges;
   private final ReplySender sender;
-  private final Map<ObjectName, ChannelWaiters> waitersByChannel = new LinkedHashMap<>();
+  private final Map<ObjectName, TurnQueue> turnsByChannel = new LinkedHashMap<>();
   private int waitingCount;
   private long lastExpiryNanos;
   private int tickCount;
@@ -54,10 +52,10 @@ final class ProbeResponder {
   }
 
   /** Clears the counts of the previous term. Its transactions probe again. */
-  void resetWaiterCounts() {
+  void resetTurnCounts() {
     for (Channel channel : log.state.channels.getChannels()) {
-      if (!channel.getWaiterCounts().equals(WaiterCounts.NONE)) {
-        log.appendCommand(new Command.SetWaiterCounts(channel.getName(), WaiterCounts.NONE));
+      if (channel.getTurnCount() > 0) {
+        log.appendCommand(new Command.SetTurnCount(channel.getName(), 0));
       }
     }
   }
@@ -82,36 +80,28 @@ final class ProbeResponder {
     }
     Prober prober = new Prober(source, probe.transactionId());
     for (ObjectName name : probe.turnChannels()) {
-      ChannelWaiters waiters = waitersByChannel.get(name);
-      if (waiters != null && !name.equals(probe.fullChannel())) {
-        waiters.turns.renewTurn(prober);
-        waiters.scheduleUpdate();
+      TurnQueue turns = turnsByChannel.get(name);
+      if (turns != null && !name.equals(probe.fullChannel())) {
+        turns.renewTurn(prober);
+        turns.scheduleUpdate();
       }
     }
     Channel channel =
         probe.fullChannel() == null ? null : log.state.channels.findChannel(probe.fullChannel());
-    if (channel == null || hasRoomWithoutTurn(channel)) {
+    if (channel == null || channel.countTransactionRoom(/* hasTurn= */ false) > 0) {
       sendReply(prober, probe.fullChannel());
       return;
     }
-    ChannelWaiters waiters = getWaiters(channel);
-    if (waitingCount < MAX_WAITING_PROBES || waiters.turns.hasTurn(prober)) {
-      waitingCount += waiters.turns.addProbe(prober, probe) ? 1 : 0;
-      waiters.scheduleUpdate();
+    TurnQueue turns = getTurns(channel);
+    if (waitingCount < MAX_WAITING_PROBES || turns.hasTurn(prober)) {
+      waitingCount += turns.addProbe(prober, probe) ? 1 : 0;
+      turns.scheduleUpdate();
     }
   }
 
-  private ChannelWaiters getWaiters(Channel channel) {
-    return waitersByChannel.computeIfAbsent(
-        channel.getName(), name -> new ChannelWaiters(log, channel, next -> sendReply(next, name)));
-  }
-
-  private boolean hasRoomWithoutTurn(Channel channel) {
-    return channel.countTransactionRoom(
-            /* canOverflow= */ false,
-            /* hasTurn= */ false,
-            log.state.channels.getLogFormatVersion())
-        > 0;
+  private TurnQueue getTurns(Channel channel) {
+    return turnsByChannel.computeIfAbsent(
+        channel.getName(), name -> new TurnQueue(log, channel, next -> sendReply(next, name)));
   }
 
   private void sendReply(Prober prober, @Nullable ObjectName turnChannel) {
@@ -120,68 +110,45 @@ final class ProbeResponder {
   }
 
   void handleEndTurn(int source, LinkMessage.EndTurn message) {
-    ChannelWaiters waiters = waitersByChannel.get(message.channel());
-    if (waiters != null && waiters.turns.removeTurn(new Prober(source, message.transactionId()))) {
+    TurnQueue turns = turnsByChannel.get(message.channel());
+    if (turns != null && turns.removeTurn(new Prober(source, message.transactionId()))) {
       waitingCount--;
-      waiters.scheduleUpdate();
+      turns.scheduleUpdate();
     }
   }
 
-  /** Forgets the probes that are no longer repeated, and ends the polls that have timed out. */
+  /** Forgets the probes that are no longer repeated. */
   void handleTick() {
     if (++tickCount >= EXPIRY_TICK_COUNT
         && log.context.nanoTime() - lastExpiryNanos >= EXPIRY_INTERVAL_NANOS) {
       tickCount = 0;
       lastExpiryNanos = log.context.nanoTime();
       waitingCount = 0;
-      waitersByChannel.values().removeIf(ChannelWaiters::isEmpty);
-      for (ChannelWaiters waiters : waitersByChannel.values()) {
-        waiters.turns.expireTurns();
-        waitingCount += waiters.turns.getSize();
+      turnsByChannel.values().removeIf(turns -> turns.getSize() == 0);
+      for (TurnQueue turns : turnsByChannel.values()) {
+        turns.expireTurns();
+        waitingCount += turns.getSize();
       }
     }
-    waitersByChannel.values().forEach(ChannelWaiters::scheduleUpdate);
+    turnsByChannel.values().forEach(TurnQueue::scheduleUpdate);
   }
 
-  /**
-   * Returns null if {@code operation} may run now. Otherwise it would end the take that a waiting
-   * transaction needs, or miss a staged put, and {@code task} runs later, unless the result is
-   * stopped.
-   */
-  @Nullable RunningRequest deferOperation(
-      long sessionId, Operation.ChannelOperation operation, Runnable task) {
-    Channel channel = log.state.channels.findChannel(operation.channel());
-    ChannelWaiters waiters =
-        channel != null && channel.isAwaitingParts()
-            ? getWaiters(channel)
-            : waitersByChannel.get(operation.channel());
-    return waiters == null ? null : waiters.deferOperation(sessionId, operation, task);
-  }
-
-  /**
-   * Returns whether {@link #deferOperation} can defer {@code operation}. First it runs a deferred
-   * withdrawal that {@code operation} must not overtake.
-   */
-  boolean prepareOperation(long sessionId, Operation operation) {
-    ChannelWaiters waiters =
-        !waitersByChannel.isEmpty() && operation instanceof Operation.ChannelOperation use
-            ? waitersByChannel.get(use.channel())
-            : null;
-    if (waiters != null) {
-      waiters.resumeWithdrawal(sessionId);
+  /** See {@link TurnQueue#recordPoll}. */
+  void recordPoll(ObjectName channel) {
+    TurnQueue turns = turnsByChannel.get(channel);
+    if (turns != null) {
+      turns.recordPoll();
     }
-    return waiters != null;
   }
 
   /** Reacts to a change of {@code channel} before the current input ends. */
   void answerWaitingProbes(Channel channel) {
-    ChannelWaiters waiters =
-        waitersByChannel.isEmpty() ? null : waitersByChannel.get(channel.getName());
-    if (waiters != null) {
-      waiters.scheduleUpdate();
+    TurnQueue turns = turnsByChannel.isEmpty() ? null : turnsByChannel.get(channel.getName());
+    if (turns != null) {
+      turns.scheduleUpdate();
       boolean isDeleted = log.state.channels.findChannel(channel.getName()) == null;
-      if (isDeleted || (channel.isClosed() && !waiters.hasPolls())) {
-        waitersByChannel.remove(channel.getName());
+      if (isDeleted || channel.isClosed()) {
+        turnsByChannel.remove(channel.getName());
       }
     }
   }

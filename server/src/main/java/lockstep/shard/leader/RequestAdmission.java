@@ -265,13 +265,10 @@ final class RequestAdmission {
     }
     if (violation != null) {
       log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
-      if (operation instanceof Operation.PutPart part && part.index() > 0) {
-        log.appendCommand(new Command.FlushParts(state.getId(), part.channel(), part.putId()));
-      }
+
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
-    } else if (!(probeResponder.prepareOperation(session.getId(), operation)
-            || AcknowledgementWaiter.canDefer(operation))
+    } else if (!AcknowledgementWaiter.canDefer(operation)
         || !tryDeferRead(session, sequence, operation)) {
       runOperation(session, sequence, operation, findReleasedKey(operation));
     }
@@ -440,6 +437,8 @@ final class RequestAdmission {
       } else if (operation instanceof Operation.GetStatistics) {
         delayTimer.advanceClock();
         delayTimer.recordArrivals();
+      } else if (operation instanceof Operation.Poll || operation instanceof Operation.Peek) {
+        probeResponder.recordPoll(channelOperation.channel());
       }
       log.appendCommand(
           new Command.UseChannel(
@@ -468,15 +467,8 @@ final class RequestAdmission {
   private boolean tryDeferRead(LeaderSession session, long sequence, Operation operation) {
     Runnable resume = () -> resumeOperation(session, sequence, operation);
     RunningRequest waiter =
-        AcknowledgementWaiter.canDefer(operation)
-            ? AcknowledgementWaiter.deferOperation(
-                log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume)
-            : null;
-    if (waiter == null) {
-      waiter =
-          probeResponder.deferOperation(
-              session.getId(), (Operation.ChannelOperation) operation, resume);
-    }
+        AcknowledgementWaiter.deferOperation(
+            log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume);
     if (waiter != null) {
       deferRequest(session, sequence, waiter);
     }

@@ -120,11 +120,6 @@ final class RunningTransaction extends IdTable.Entry implements RunningRequest {
     return needed == null ? List.of() : needed.putChannels();
   }
 
-  /** One commit cannot meet a taker that takes from two unbuffered channels in turn. */
-  boolean canOverflow() {
-    return !turnChannels.isEmpty() && listNeededChannels().size() > 1;
-  }
-
   /** Drops the names that are only predicted or guessed, and returns whether there may be any. */
   boolean dropUnneededNames() {
     Footprint remaining = createNeededFootprint();

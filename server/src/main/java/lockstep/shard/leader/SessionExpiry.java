@@ -54,7 +54,7 @@ final class SessionExpiry {
 
   private final LeaderLog log;
   private final SessionGateway gateway;
-  private final StagedPutTimer stagedPutTimer;
+
   private final long sessionTimeoutNanos;
   private final long takerTimeoutNanos;
   private final long reconnectTimeoutNanos;
@@ -70,7 +70,7 @@ final class SessionExpiry {
   SessionExpiry(LeaderLog log, SessionGateway gateway, ShardOptions options) {
     this.log = log;
     this.gateway = gateway;
-    stagedPutTimer = new StagedPutTimer(log);
+
     long tickNanos = options.getTickInterval().toNanos();
     maxTickGapNanos = tickNanos + MAX_TICK_DELAY_NANOS;
     // A pause between two ticks goes unnoticed, and delays the heartbeats.
@@ -118,7 +118,7 @@ final class SessionExpiry {
       expiredIds.addAll(findOverdueReconnections(disconnectedSessions));
     }
     expiredIds.forEach((long sessionId) -> log.appendCommand(new Command.ExpireTaker(sessionId)));
-    stagedPutTimer.handleTick(nowNanos, graceStartNanos);
+
     gateway.sweepSessions(this::checkSession);
   }
 

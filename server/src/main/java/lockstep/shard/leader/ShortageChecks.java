@@ -54,7 +54,7 @@ final class ShortageChecks {
             || operation instanceof Operation.Reserve
             || (operation instanceof Operation.Watch
                 && shortage.resource() == Shortage.Resource.HEAP)
-            || (operation instanceof Operation.ChannelCreation create
+            || (operation instanceof Operation.CreateChannel create
                 && log.state.channels.findChannel(create.channel()) == null);
     // Otherwise the allowances of many channels would add up to more than the heap.
     int maxChannelBytes =
@@ -89,10 +89,10 @@ final class ShortageChecks {
   private static boolean isBeingDrained(
       LeaderLog log, Operation.ChannelOperation write, int maxBytes) {
     Channel channel = log.state.channels.findChannel(write.channel());
-    boolean isLaterPart = write instanceof Operation.PutPart part && part.index() > 0;
+
     return channel != null
         && channel.hasTaker()
-        && (channel.getParkedWriteCount() == 0 || (isLaterPart && channel.isAwaitingParts()))
+        && channel.getParkedWriteCount() == 0
         && channel.getByteCount() + BYTES_PER_VALUE * channel.countAllValues() < maxBytes;
   }
 

@@ -39,7 +39,7 @@ final class StuckChannels {
   }
 
   private static List<Claim> findClaimsBlockingOffer(LeaderLog log, Channel channel) {
-    return channel.isFilledByReservations(log.state.channels.getLogFormatVersion())
+    return channel.isFilledByReservations()
         ? findStuckPutClaims(log, channel.getName())
         : List.of();
   }

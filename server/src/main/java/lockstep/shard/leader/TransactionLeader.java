@@ -7,7 +7,6 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
-import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ final class TransactionLeader {
     channelChanges = new ChannelChanges(log);
     probeResponder =
         new ProbeResponder(log, clock, scheduler, channelChanges, this::sendProbeReply);
-    withheldResults = new WithheldResults(log, roundTrips, gateway, this::handleWithheld);
+    withheldResults = new WithheldResults(log, roundTrips, gateway);
     selector = new CoordinatorSelector(log, clock);
     sequencer = new Sequencer(log, roundTrips, transport, scheduler, clock, remoteObjects);
     CallRunner runner = new CallRunner(log, evaluator, scheduler, remoteObjects, withheldResults);
@@ -85,10 +84,8 @@ final class TransactionLeader {
   void start() {
     linkRestarts.start();
     transport.start();
-    for (long attemptId : log.state.legacyAttempts.copyAttemptIds()) {
-      log.appendCommand(new Command.Legacy.Cancel(attemptId));
-    }
-    probeResponder.resetWaiterCounts();
+
+    probeResponder.resetTurnCounts();
     participant.start();
     withheldResults.start();
   }
@@ -166,10 +163,6 @@ final class TransactionLeader {
 
   List<ObjectName> findStuckKeys(int limit) {
     return participant.findStuckKeys(limit);
-  }
-
-  private void handleWithheld(RequestId request) {
-    origin.handleWithheld(request);
   }
 
   private void handleLocalDecline(LinkMessage.Declined declined) {

@@ -216,9 +216,9 @@ final class TransactionView implements TransactionInput {
       if (!scheduler.isAvailable(new PutKey(channel), attempt)) {
         return PutAccess.NOT_RESERVED;
       }
-      boolean canOverflow = attempt != null && attempt.job.canOverflow();
+
       boolean hasTurn = attempt != null && attempt.job.turnChannels().contains(channel);
-      return state.channels.getPutAccess(channel, canOverflow, hasTurn, deliveries);
+      return state.channels.getPutAccess(channel, hasTurn, deliveries);
     }
     LinkMessage.GrantedValues values = findValues(channel);
     for (Reservation reservation :

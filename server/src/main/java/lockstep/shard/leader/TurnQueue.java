@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.state.Command;
 
 /**
  * The transactions that wait for room in one channel. A transaction's turn starts when the writes
- * that parked before it have left, and lasts until the transaction ends or stops probing.
+ * that parked before it have left, and lasts until the transaction ends or stops probing. The queue
+ * logs how many turns have started, so that later puts leave room for them.
  */
 final class TurnQueue {
   record Prober(int shard, long transactionId) {}
@@ -25,9 +27,6 @@ final class TurnQueue {
     /** See {@link LinkMessage.Probe#waitRank}. */
     final long waitRank;
 
-    /** Whether the transaction needs no taker, so that none is kept for it. */
-    boolean canOverflow;
-
     boolean hasRecentProbe;
 
     Turn(Prober prober, long lastParkedNumber, long waitRank) {
@@ -37,8 +36,8 @@ final class TurnQueue {
     }
   }
 
+  private final LeaderLog log;
   private final Channel channel;
-  private final int logFormatVersion;
   private final Consumer<Prober> replySender;
   private final Map<Prober, Turn> turns = new LinkedHashMap<>();
 
@@ -51,12 +50,14 @@ final class TurnQueue {
   /** Whether a poll has found no value since a turn was last answered. */
   private boolean hasStarvingPoll;
 
-  /** The started turns without {@link Turn#canOverflow}. */
-  private final Set<Turn> turnsNeedingRoom = new LinkedHashSet<>();
+  /** Whether a poll has found neither a value nor a parked put since the last update. */
+  private boolean hasEmptyPoll;
 
-  TurnQueue(Channel channel, int logFormatVersion, Consumer<Prober> replySender) {
+  private boolean isUpdateScheduled;
+
+  TurnQueue(LeaderLog log, Channel channel, Consumer<Prober> replySender) {
     this.channel = channel;
-    this.logFormatVersion = logFormatVersion;
+    this.log = log;
     this.replySender = replySender;
   }
 
@@ -68,29 +69,13 @@ final class TurnQueue {
     return turns.containsKey(prober);
   }
 
-  int countTurnsNeedingRoom() {
-    return turnsNeedingRoom.size();
-  }
-
-  int countIdleTurns() {
-    return idleTurns.size();
-  }
-
-  /**
-   * Prepares for a poll that finds no buffered value. Returns whether that has started a turn which
-   * only reservations precede, as such a poll passes them for a parked put.
-   */
-  boolean handleStarvingPoll() {
-    hasStarvingPoll = !unansweredTurns.isEmpty();
-    Turn turn = unstartedTurns.isEmpty() ? null : unstartedTurns.iterator().next();
-    if (turn == null
-        || !channel.isUnbuffered()
-        || channel.hasParkedValueUpTo(turn.lastParkedNumber)) {
-      return false;
+  /** Must precede a poll, so that idle turns do not starve a taker that never waits. */
+  void recordPoll() {
+    if (!channel.hasQueuedValue()) {
+      hasStarvingPoll = !unansweredTurns.isEmpty();
+      hasEmptyPoll |= !channel.hasValue();
+      scheduleUpdate();
     }
-    unstartedTurns.remove(turn);
-    startTurn(turn);
-    return true;
   }
 
   /** Handles a probe for room in this channel, and returns whether it is new. */
@@ -100,13 +85,13 @@ final class TurnQueue {
         turns.computeIfAbsent(
             prober, unused -> new Turn(prober, channel.getLastParkedNumber(), probe.waitRank()));
     turn.hasRecentProbe = true;
-    turn.canOverflow = probe.hasSeveralPutChannels() && channel.isUnbuffered();
+
     if (isNew) {
       unstartedTurns.add(turn);
     } else if (!unstartedTurns.contains(turn)) {
       answeredTurns.remove(turn);
       idleTurns.remove(turn);
-      startTurn(turn);
+      unansweredTurns.add(turn);
       // A transaction that was answered earlier may never use its room.
       if (countRoom(turn) > 0) {
         answerTurn(turn);
@@ -123,9 +108,6 @@ final class TurnQueue {
       answeredTurns.remove(turn);
       unansweredTurns.remove(turn);
       idleTurns.add(turn);
-      if (channel.isUnbuffered()) {
-        turnsNeedingRoom.remove(turn);
-      }
     }
   }
 
@@ -133,7 +115,7 @@ final class TurnQueue {
   boolean removeTurn(Prober prober) {
     Turn turn = turns.remove(prober);
     if (turn != null) {
-      List.of(unstartedTurns, unansweredTurns, answeredTurns, idleTurns, turnsNeedingRoom)
+      List.of(unstartedTurns, unansweredTurns, answeredTurns, idleTurns)
           .forEach(group -> group.remove(turn));
     }
     return turn != null;
@@ -149,15 +131,47 @@ final class TurnQueue {
     }
   }
 
+  /** Must follow each change of the channel or of the turns. A listener may call it. */
+  void scheduleUpdate() {
+    if (!isUpdateScheduled) {
+      isUpdateScheduled = true;
+      log.scheduleUrgently(this::updateTurns);
+    }
+  }
+
+  private void updateTurns() {
+    isUpdateScheduled = false;
+    advanceTurns();
+    int count = channel.isClosed() ? 0 : countRoomToKeep();
+    hasEmptyPoll = false;
+    if (count != channel.getTurnCount()
+        && channel.equals(log.state.channels.findChannel(channel.getName()))) {
+      log.appendCommand(new Command.SetTurnCount(channel.getName(), count));
+    }
+  }
+
+  /**
+   * The count is at most the buffer size, so that other puts still reach a waiting taker. Without
+   * parked writes, only idle turns need protection. After an empty poll, they leave one unit for a
+   * parked reservation, which has no value to poll. The change of the count causes the next update,
+   * which restores it.
+   */
+  private int countRoomToKeep() {
+    boolean hasParkedWrite = channel.getParkedWriteCount() > 0;
+    int count = hasParkedWrite ? turns.size() - unstartedTurns.size() : idleTurns.size();
+    boolean yieldsRoom = hasEmptyPoll && hasParkedWrite && count == idleTurns.size();
+    return Math.min(count, channel.getBufferSize() - (yieldsRoom ? 1 : 0));
+  }
+
   /** Starts the turns that are due, and answers one for each unit of room. */
-  void advanceTurns() {
+  private void advanceTurns() {
     while (!unstartedTurns.isEmpty()) {
       Turn turn = unstartedTurns.iterator().next();
       if (!channel.isClosed() && channel.hasParkedWriteUpTo(turn.lastParkedNumber)) {
         break;
       }
       unstartedTurns.remove(turn);
-      startTurn(turn);
+      unansweredTurns.add(turn);
     }
     while (!unansweredTurns.isEmpty()) {
       Turn turn = unansweredTurns.iterator().next();
@@ -165,15 +179,6 @@ final class TurnQueue {
         break;
       }
       answerTurn(turn);
-    }
-  }
-
-  private void startTurn(Turn turn) {
-    unansweredTurns.add(turn);
-    if (turn.canOverflow) {
-      turnsNeedingRoom.remove(turn);
-    } else {
-      turnsNeedingRoom.add(turn);
     }
   }
 
@@ -189,8 +194,7 @@ final class TurnQueue {
    * excludes a deadlock. They never keep the room that a taker needs.
    */
   private long countRoom(Turn turn) {
-    long room =
-        channel.countTransactionRoom(turn.canOverflow, /* hasTurn= */ true, logFormatVersion);
+    long room = channel.countTransactionRoom(/* hasTurn= */ true);
     int maxKeptRoom =
         channel.getBufferSize() - (hasStarvingPoll || channel.hasStarvingAwait() ? 1 : 0);
     return room <= 0 || maxKeptRoom <= 0 || idleTurns.isEmpty()

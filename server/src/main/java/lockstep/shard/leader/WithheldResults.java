@@ -4,11 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.LinkPosition;
-import lockstep.shard.link.RequestId;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Coordinator;
 
@@ -38,18 +36,12 @@ final class WithheldResults {
   private final LeaderLog log;
   private final LinkRoundTrips roundTrips;
   private final SessionGateway gateway;
-  private final Consumer<RequestId> onWithheld;
   private final int shard;
 
   /** By attempt id, ordered by the time of the last check. */
   private final Long2ObjectLinkedOpenHashMap<Waiter> waiters = new Long2ObjectLinkedOpenHashMap<>();
 
-  WithheldResults(
-      LeaderLog log,
-      LinkRoundTrips roundTrips,
-      SessionGateway gateway,
-      Consumer<RequestId> onWithheld) {
-    this.onWithheld = onWithheld;
+  WithheldResults(LeaderLog log, LinkRoundTrips roundTrips, SessionGateway gateway) {
     this.log = log;
     this.roundTrips = roundTrips;
     this.gateway = gateway;
@@ -72,7 +64,6 @@ final class WithheldResults {
     Coordinator.WithheldResult withheld = log.state.coordinator.findWithheldResult(attemptId);
     if (withheld != null) {
       waiters.put(attemptId, new Waiter(withheld, shard, log.context.nanoTime()));
-      onWithheld.accept(withheld.request());
     }
   }
 

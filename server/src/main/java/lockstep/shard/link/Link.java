@@ -108,10 +108,12 @@ public final class Link {
 
   /**
    * Renumbers both directions from the start of {@code epoch}, because one side has forgotten some
-   * of their commands. No attempt of this shard may still involve the other. The {@code replays}
-   * are sent again, and then the other shard drops whatever else it holds for this one.
+   * of their commands. No attempt of this shard may still involve the other. The committed
+   * decisions in the outbox are sent again, and then the other shard drops whatever else it holds
+   * for this one.
    */
-  void restart(int epoch, List<LinkCommand.Replay> replays) {
+  public void restart(int epoch) {
+    List<LinkCommand.Replay> replays = createReplays();
     trimOutbox(getSentCount());
     firstOutboxSequence = Epochs.getBase(epoch);
     receivedCount = Epochs.getBase(epoch);
@@ -128,10 +130,7 @@ public final class Link {
       } else if (command instanceof LinkCommand.Decision decision
           && !decision.apply().effects().isEmpty()) {
         replays.add(
-            decision instanceof LinkCommand.Apply apply
-                ? new LinkCommand.ReplayApply(apply)
-                : new LinkCommand.ReplayCommit(
-                    new LinkCommand.Commit(decision.apply(), decision.position())));
+            new LinkCommand.Replay(new LinkCommand.Commit(decision.apply(), decision.position())));
       }
     }
     return replays;

@@ -24,8 +24,7 @@ public sealed interface LinkCommand {
   }
 
   /**
-   * Installs {@code effects} and ends the claim. On its own it is an abort, or a commit of format
-   * 1.
+   * Installs {@code effects} and ends the claim. On its own it is an abort.
    *
    * @param bundle the code of a validator that {@code effects} installs
    */
@@ -62,22 +61,13 @@ public sealed interface LinkCommand {
   sealed interface Recovery extends LinkCommand {}
 
   /** A decision of an earlier epoch, which the receiver may have applied. */
-  sealed interface Replay extends Recovery {
-    Decision decision();
-
+  @Tag(22)
+  record Replay(Commit decision) implements Recovery {
     @Override
-    default long attemptId() {
-      return decision().attemptId();
+    public long attemptId() {
+      return decision.attemptId();
     }
   }
-
-  /** The {@link Replay} of a commit of format 1. */
-  @Tag(20)
-  record ReplayApply(Apply decision) implements Replay {}
-
-  /** The {@link Replay} of a {@link Commit} or a {@link Complete}. */
-  @Tag(22)
-  record ReplayCommit(Commit decision) implements Replay {}
 
   /** Ends every claim of the sender. */
   @Tag(21)
@@ -87,22 +77,6 @@ public sealed interface LinkCommand {
       return 0;
     }
   }
-
-  /** A command that only format 1 adds to an outbox. */
-  sealed interface Legacy extends LinkCommand {}
-
-  /** Adds a claim that is not granted. */
-  @Tag(0)
-  record Propose(long attemptId, long timestamp, Footprint footprint, boolean canOverflow)
-      implements Legacy {}
-
-  /** Ends the grant of a claim. */
-  @Tag(1)
-  record Yield(long attemptId) implements Legacy {}
-
-  /** Like {@link Yield}, and also adds {@code footprint}. The claim may be a new one. */
-  @Tag(2)
-  record Extend(long attemptId, long timestamp, Footprint footprint) implements Legacy {}
 
   /** An encoded bundle with its id. */
   record Bundle(BundleId id, byte[] content) {}

@@ -101,10 +101,20 @@ public final class LinkTable {
   public void restore(SnapshotReader snapshot) throws IOException {
     ownEpoch = snapshot.read(EPOCH_CODEC);
     for (LinkImage image : snapshot.readAll(LINK_CODEC)) {
-      Link link = getLink(image.shard());
-      link.firstOutboxSequence = image.firstOutboxSequence();
-      link.receivedCount = image.receivedCount();
-      snapshot.readAll(COMMAND_CODEC).forEach(link::addCommand);
+      importLink(
+          image.shard(),
+          image.firstOutboxSequence(),
+          image.receivedCount(),
+          snapshot.readAll(COMMAND_CODEC));
     }
+  }
+
+  /** Sets the state of the unused link to {@code shard}. */
+  public void importLink(
+      int shard, long firstOutboxSequence, long receivedCount, List<LinkCommand> outbox) {
+    Link link = getLink(shard);
+    link.firstOutboxSequence = firstOutboxSequence;
+    link.receivedCount = receivedCount;
+    outbox.forEach(link::addCommand);
   }
 }

@@ -9,18 +9,37 @@ import lockstep.shard.ShardOptions;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import lockstep.shard.leader.LeaderDispatcher;
+import lockstep.shard.legacy.LegacyState;
 import lockstep.shard.link.Link;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
 import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** Applies log entries to a {@link ShardState}, or lends it to a {@link LeaderDispatcher}. */
-record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evaluator)
-    implements StateMachine {
+final class ShardStateMachine implements StateMachine {
+  private final ShardState state;
+  private final ShardOptions options;
+  private final Evaluator evaluator;
+
+  /** Applies the log, and fills {@link #state}, until the log reaches the current format. */
+  private @Nullable LegacyState legacy;
+
+  ShardStateMachine(
+      ShardState state, @Nullable LegacyState legacy, ShardOptions options, Evaluator evaluator) {
+    this.state = state;
+    this.legacy = legacy;
+    this.options = options;
+    this.evaluator = evaluator;
+  }
+
   @Override
   public void applyEntry(long index, byte[] entry) {
     WireReader reader = new WireReader(entry);
+    if (legacy != null && legacy.applyUntilCurrentFormat(reader)) {
+      convertState();
+    }
     while (reader.hasRemaining()) {
       Command command = Command.CODEC.read(reader);
       command.applyTo(state);
@@ -30,24 +49,38 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
     }
   }
 
+  private void convertState() {
+    if (legacy != null) {
+      legacy.convertState();
+      legacy = null;
+    }
+  }
+
   @Override
   public Snapshot captureSnapshot() {
-    return state.captureSnapshot()::openStream;
+    return (legacy == null ? state.captureSnapshot() : legacy.captureSnapshot())::openStream;
   }
 
   @Override
   public void startEpoch(int epoch) {
+    convertState();
     StateRecovery.startEpoch(state, epoch);
   }
 
   @Override
   public int findHighestEpoch() {
-    return state.links.findHighestEpoch();
+    return legacy == null ? state.links.findHighestEpoch() : legacy.findHighestEpoch();
   }
 
   @Override
   public ShardLeader startLeading(LeaderContext context) {
-    return new LeaderDispatcher(state, context, options, evaluator);
+    boolean hasOldFormat = legacy != null;
+    convertState();
+    LeaderDispatcher leader = new LeaderDispatcher(state, context, options, evaluator);
+    if (hasOldFormat) {
+      leader.logFormatVersion();
+    }
+    return leader;
   }
 
   @Override
@@ -67,7 +100,8 @@ record ShardStateMachine(ShardState state, ShardOptions options, Evaluator evalu
 
   @Override
   public ShardStatistics getStatistics() {
-    return computeStatistics(state);
+    ShardStatistics statistics = computeStatistics(state);
+    return legacy == null ? statistics : legacy.addStatistics(statistics);
   }
 
   static ShardStatistics computeStatistics(ShardState state) {

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import lockstep.protocol.ClientMessage.WatchPosition;
@@ -102,11 +101,6 @@ public final class WatchTable {
   private long watchBytes;
   private long lastVersion;
   private Listener listener = Listener.NONE;
-  private final IntSupplier logFormatVersion;
-
-  public WatchTable(IntSupplier logFormatVersion) {
-    this.logFormatVersion = logFormatVersion;
-  }
 
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -123,13 +117,7 @@ public final class WatchTable {
 
   /** Drops buffered events until the others take at most {@code maxBytes}. */
   public void trimHistory(long maxBytes) {
-    if (logFormatVersion.getAsInt() > 2) {
-      evictExcess(Event::estimateHeapBytes, maxBytes);
-      return;
-    }
-    while (!events.isEmpty() && estimateHistoryBytes() > maxBytes) {
-      recordEviction(events.removeFirst());
-    }
+    evictExcess(Event::estimateHeapBytes, maxBytes);
   }
 
   /**
@@ -279,11 +267,7 @@ public final class WatchTable {
   }
 
   private void limitBuffer() {
-    if (logFormatVersion.getAsInt() <= 2) {
-      while (events.size() > MAX_BUFFERED_EVENTS || bufferedBytes > MAX_BUFFERED_BYTES) {
-        recordEviction(events.removeFirst());
-      }
-    } else if (bufferedBytes > MAX_BUFFERED_BYTES + MAX_BUFFERED_BYTES / SLACK_DIVISOR) {
+    if (bufferedBytes > MAX_BUFFERED_BYTES + MAX_BUFFERED_BYTES / SLACK_DIVISOR) {
       evictExcess(Event::countBytes, MAX_BUFFERED_BYTES);
     } else if (events.size() > MAX_BUFFERED_EVENTS + MAX_BUFFERED_EVENTS / SLACK_DIVISOR) {
       evictExcess(event -> 1, MAX_BUFFERED_EVENTS);

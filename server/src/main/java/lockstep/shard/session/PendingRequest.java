@@ -11,11 +11,6 @@ public interface PendingRequest {
   /** Removes the request from whatever it waits in. */
   void cancel();
 
-  /** Like {@link #cancel}, but the session stays open, and awaits its other requests. */
-  default void cancelInOpenSession() {
-    cancel();
-  }
-
   /** Returns false if the request has taken effect, and only its reply is still to come. */
   default boolean isAbandonable() {
     return true;

@@ -111,7 +111,7 @@ public final class SessionTable {
   public void rejectRequest(Session session, long sequence, Result result) {
     PendingRequest request = session.findPendingRequest(sequence);
     if (request != null) {
-      request.cancelInOpenSession();
+      request.cancel();
     }
     completeRequest(session, sequence, result);
   }

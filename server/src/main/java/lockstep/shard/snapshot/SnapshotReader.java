@@ -14,23 +14,22 @@ import lockstep.wire.WireReader;
 public final class SnapshotReader {
   private final DataInputStream input;
   private WireReader chunk = new WireReader(new byte[0]);
-  private int formatVersion = FormatVersion.CURRENT;
 
   public SnapshotReader(InputStream input) {
     this.input = new DataInputStream(input);
   }
 
-  /** Returns the format version in which the snapshot was written. */
-  public int getFormatVersion() {
-    return formatVersion;
-  }
-
-  /** Sets the version that the snapshot's header states, and refuses an unreadable one. */
-  public void setFormatVersion(int version) throws IOException {
+  /** Reads the first record, and returns its format version. Refuses an unreadable one. */
+  public int readHeader(int shard, int shardCount) throws IOException {
+    SnapshotWriter.Header header = read(SnapshotWriter.HEADER_CODEC);
+    int version = header.formatVersion();
+    SnapshotWriter.Header expectedHeader = new SnapshotWriter.Header(version, shard, shardCount);
     if (!FormatVersion.isReadable(version)) {
       throw new IOException(FormatVersion.describeUnreadable("the snapshot", version));
+    } else if (!header.equals(expectedHeader)) {
+      throw new IOException("expected a snapshot with " + expectedHeader + ", found " + header);
     }
-    formatVersion = version;
+    return version;
   }
 
   public <T> T read(Codec<T> codec) throws IOException {

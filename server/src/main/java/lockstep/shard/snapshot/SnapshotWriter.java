@@ -20,12 +20,19 @@ import lockstep.wire.WireWriter;
  * holds more than a chunk in encoded form.
  */
 public final class SnapshotWriter {
+  record Header(int formatVersion, int shard, int shardCount) {}
+
+  static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
   static final Codec<Integer> COUNT_CODEC = Codec.of(Integer.class);
   private static final int CHUNK_BYTES = 64 << 10;
 
   private record Section<T>(Codec<T> codec, Supplier<List<T>> records, Runnable onEncoded) {}
 
   private final List<Section<?>> sections = new ArrayList<>();
+
+  public void addHeader(int formatVersion, int shard, int shardCount) {
+    add(HEADER_CODEC, new Header(formatVersion, shard, shardCount));
+  }
 
   public <T> void add(Codec<T> codec, T record) {
     addAll(codec, List.of(record));

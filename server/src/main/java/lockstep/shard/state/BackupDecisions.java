@@ -45,9 +45,7 @@ public final class BackupDecisions {
     for (Coordinator.WithheldResult result : List.copyOf(state.coordinator.getWithheldResults())) {
       state.coordinator.revealResult(result.attemptId());
     }
-    state.channels.untakenPuts.removeAllPuts();
+
     state.links.clearLinks();
-    state.droppedClaims.clearClaims();
-    state.retainedReplays.clearReplays();
   }
 }

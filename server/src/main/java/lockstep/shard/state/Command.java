@@ -12,8 +12,6 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
-import lockstep.shard.channel.WaiterCounts;
-import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.Proposal;
@@ -22,8 +20,8 @@ import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.Tag;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One deterministic change to a {@link ShardState}. A log entry is a series of encoded commands.
@@ -187,41 +185,12 @@ public sealed interface Command {
     }
   }
 
-  /** States what waits for {@code channel} in the leader's memory. */
+  /** States how much room {@code channel} keeps for the transactions whose turn has started. */
   @Tag(101)
-  record SetWaiterCounts(ObjectName channel, WaiterCounts counts) implements Command {
+  record SetTurnCount(ObjectName channel, int count) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.channels.setWaiterCounts(channel, counts);
-    }
-  }
-
-  /** Lets takers free the staged values of a put during a shortage. */
-  @Tag(103)
-  record FlushParts(long sessionId, ObjectName channel, long putId) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.channels.stagedPuts.flushParts(sessionId, channel, putId);
-    }
-  }
-
-  /** Lets other writes pass a staged put whose next part is overdue. */
-  @Tag(117)
-  record ReleaseStagedRoom(long sessionId, ObjectName channel, long putId) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.channels.stagedPuts.releaseRoom(sessionId, channel, putId);
-    }
-  }
-
-  /** The {@link AdvanceClock} of format 2, whose limit was not logged. */
-  @Tag(50)
-  record LegacyAdvanceClock(long clockMillis) implements Command {
-    private static final int MAX_PUT_COUNT = 1024;
-
-    @Override
-    public void applyTo(ShardState state) {
-      new AdvanceClock(clockMillis, MAX_PUT_COUNT).applyTo(state);
+      state.channels.setTurnCount(channel, count);
     }
   }
 
@@ -268,12 +237,17 @@ public sealed interface Command {
     }
   }
 
-  /** States that later commands follow the rules of format {@code version}. A log starts at 1. */
+  /**
+   * States that later commands follow the rules of format {@code version}. A log starts at 1. The
+   * state machine of the earlier format reads this command, so its tag and layout never change.
+   */
   @Tag(51)
   record SetFormatVersion(int version) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.channels.setLogFormatVersion(version);
+      if (version != FormatVersion.CURRENT) {
+        throw new IllegalStateException(FormatVersion.describeUnreadable("the log", version));
+      }
     }
   }
 
@@ -317,21 +291,17 @@ public sealed interface Command {
     }
   }
 
-  /** Lets another shard's attempt use its keys, and gives it a lower bound on its position. */
+  /**
+   * Lets another shard's attempt use its keys, and gives it a lower bound on its position.
+   *
+   * @param turnChannels the channels whose parked writes the attempt precedes
+   */
   @Tag(62)
-  record Grant(int coordinator, Proposal proposal) implements Command {
+  record Grant(int coordinator, Proposal proposal, List<ObjectName> turnChannels)
+      implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.participant.grantClaim(coordinator, proposal, List.of());
-    }
-  }
-
-  /** A {@link Grant} to an attempt that precedes the parked writes of {@code turnChannels}. */
-  @Tag(102)
-  record GrantInTurn(Grant grant, List<ObjectName> turnChannels) implements Command {
-    @Override
-    public void applyTo(ShardState state) {
-      state.participant.grantClaim(grant.coordinator(), grant.proposal(), turnChannels);
+      state.participant.grantClaim(coordinator, proposal, turnChannels);
     }
   }
 
@@ -344,18 +314,16 @@ public sealed interface Command {
     }
   }
 
-  /** Consumes the next command of the link from {@code source}; null if format 1 refused it. */
+  /** Consumes the next command of the link from {@code source}. */
   @Tag(30)
-  record Receive(int source, @Nullable LinkCommand command) implements Command {
+  record Receive(int source, LinkCommand command) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.links.getLink(source).countReceivedCommand();
       if (command instanceof LinkCommand.Recovery recovery) {
         StateRecovery.applyCommand(state, source, recovery);
-      } else if (command instanceof LinkCommand.Decision decision) {
-        state.participant.applyDecision(source, decision);
-      } else if (command instanceof LinkCommand.Legacy legacy) {
-        state.legacyAttempts.applyCommand(source, legacy);
+      } else {
+        state.participant.applyDecision(source, (LinkCommand.Decision) command);
       }
     }
   }
@@ -385,7 +353,7 @@ public sealed interface Command {
   record RestartLink(int shard, int epoch) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      StateRecovery.restartLink(state, shard, epoch);
+      state.links.getLink(shard).restart(epoch);
     }
   }
 
@@ -395,66 +363,6 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       StateRecovery.restartLinks(state, epoch);
-    }
-  }
-
-  /** A transaction step of format 1; see {@link lockstep.shard.transaction.LegacyAttempts}. */
-  sealed interface Legacy extends Command {
-    /** Starts an attempt with the next id, and proposes it to the other shards. */
-    @Tag(22)
-    record Begin(
-        long sessionId, long sequence, long timestamp, Footprint footprint, boolean canOverflow)
-        implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.legacyAttempts.beginAttempt(
-            state.sessions.getSession(sessionId), sequence, timestamp, footprint, canOverflow);
-      }
-    }
-
-    /** Gives the keys of {@code participant} back to it. */
-    @Tag(23)
-    record Yield(long attemptId, int participant) implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.links.sendCommand(participant, new LinkCommand.Yield(attemptId));
-      }
-    }
-
-    /** Adds keys that a run of the call discovered. */
-    @Tag(24)
-    record Extend(long attemptId, Footprint footprint) implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.legacyAttempts.extendAttempt(attemptId, footprint);
-      }
-    }
-
-    /** Commits an attempt. */
-    @Tag(25)
-    record Execute(long attemptId, Outcome outcome) implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.legacyAttempts.executeAttempt(attemptId, outcome);
-      }
-    }
-
-    /** Ends an attempt with no effect; its request stays pending. */
-    @Tag(26)
-    record Cancel(long attemptId) implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.legacyAttempts.cancelAttempt(attemptId);
-      }
-    }
-
-    /** Grants another shard's claim. */
-    @Tag(33)
-    record Grant(int coordinator, long attemptId) implements Legacy {
-      @Override
-      public void applyTo(ShardState state) {
-        state.legacyAttempts.grantClaim(coordinator, attemptId);
-      }
     }
   }
 }

@@ -39,42 +39,33 @@ public final class StateRecovery {
     state.links.setOwnEpoch(epoch);
     for (int shard = 0; shard < state.shardCount; shard++) {
       if (shard != state.shard) {
-        restartLink(state, shard, epoch);
+        state.links.getLink(shard).restart(epoch);
       }
     }
   }
 
-  static void restartLink(ShardState state, int shard, int epoch) {
-    state.retainedReplays.restartLink(
-        state.links.getLink(shard), epoch, state.channels.getLogFormatVersion());
-  }
-
-  /** Applies a command that {@link #restartLink} put in the outbox of {@code source}. */
+  /** Applies a command that the restart of a link put in the outbox of {@code source}. */
   static void applyCommand(ShardState state, int source, LinkCommand.Recovery command) {
     if (command instanceof LinkCommand.Replay replay) {
       replayDecision(state, source, replay.decision());
       return;
     }
-    List<Claim> claims =
-        state.claims.copyClaims().stream()
-            .filter(claim -> claim.getCoordinator() == source)
-            .toList();
-    // A claim without a footprint only binds a request, whose decision may have been applied.
-    state.droppedClaims.recordClaims(
-        source, claims.stream().filter(claim -> !claim.getFootprint().isEmpty()).toList());
-    claims.forEach(claim -> state.participant.withdrawClaim(source, claim.getId()));
+    for (Claim claim : state.claims.copyClaims()) {
+      if (claim.getCoordinator() == source) {
+        state.participant.withdrawClaim(source, claim.getId());
+      }
+    }
   }
 
   private static void replayDecision(ShardState state, int source, LinkCommand.Decision decision) {
-    boolean wasDropped = state.droppedClaims.removeClaim(source, decision);
-    boolean isClaimed = isClaimed(state, source, decision);
-    if (isClaimed && state.participant.canApply(source, decision.apply())) {
+    if (!isClaimed(state, source, decision)) {
+      return;
+    } else if (state.participant.canApply(source, decision.apply())) {
       state.participant.applyDecision(source, decision);
-    } else if (isClaimed
-        || (wasDropped && !state.droppedClaims.tryApplyDecision(source, decision))) {
+    } else {
       LOGGER.error(
           "shard {}: dropping its part of a transaction that shard {} committed, because the writes"
-              + " to {} do not match the stored values, or its deliveries or channels have ended",
+              + " to {} do not match the stored values",
           state.shard,
           source,
           decision.apply().effects().listWrittenKeys());

@@ -31,8 +31,4 @@ public final class AttemptIds {
   static long getBaseId(long id) {
     return id & ~COUNTER_MASK;
   }
-
-  static boolean isLegacy(long id) {
-    return (id >>> COUNTER_BITS & 1) == 0;
-  }
 }

@@ -36,13 +36,10 @@ public final class Claim extends IdTable.Entry {
   private final long rank;
   private final int step;
   private final long lowestPosition;
-  Footprint footprint;
+  final Footprint footprint;
 
   /** Immutable. */
   List<Reservation> reservations = List.of();
-
-  /** False only for a claim that format 1 logged before it granted it. */
-  boolean isGranted;
 
   @Nullable Binding binding;
 
@@ -59,11 +56,6 @@ public final class Claim extends IdTable.Entry {
     this.step = step;
     this.rank = rank;
     this.footprint = footprint;
-  }
-
-  /** Creates a claim of format 1. */
-  Claim(int coordinator, long attemptId, long timestamp, Footprint footprint) {
-    this(coordinator, attemptId, 0, timestamp, 0, footprint);
   }
 
   /** Returns this shard's lower bound on the position of the attempt. */
@@ -89,10 +81,6 @@ public final class Claim extends IdTable.Entry {
 
   public List<Reservation> getReservations() {
     return reservations;
-  }
-
-  public boolean isGranted() {
-    return isGranted;
   }
 
   /** Returns the request that {@code origin}, this shard, has forwarded to the attempt, if any. */

@@ -2,7 +2,6 @@ package lockstep.shard.transaction;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import lockstep.protocol.DeliveryId;
@@ -21,19 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims on a shard, with their reservations and their locks on deliveries. */
 public final class ClaimTable {
-  private record ClaimImage(
+  /** A claim in a snapshot. {@code request} is the one that it binds. */
+  public record ClaimImage(
       int coordinator,
       long attemptId,
+      int step,
       long rank,
-      boolean isGranted,
+      long lowestPosition,
       Footprint footprint,
-      List<Reservation> reservations) {}
-
-  /** What format 2 adds to a {@link ClaimImage}. */
-  private record ProposalImage(int step, long lowestPosition, @Nullable RequestId request) {}
+      List<Reservation> reservations,
+      @Nullable RequestId request) {}
 
   private static final Codec<ClaimImage> CLAIM_CODEC = Codec.of(ClaimImage.class);
-  private static final Codec<ProposalImage> PROPOSAL_CODEC = Codec.of(ProposalImage.class);
   private static final Codec<Long> POSITION_CODEC = Codec.of(Long.class);
 
   private final int shard;
@@ -59,7 +57,7 @@ public final class ClaimTable {
     return highestPosition;
   }
 
-  void recordPosition(long position) {
+  public void recordPosition(long position) {
     highestPosition = Math.max(highestPosition, position);
   }
 
@@ -77,67 +75,38 @@ public final class ClaimTable {
     return claims.copyEntries().stream().filter(claim -> filter.test(claim.footprint)).toList();
   }
 
-  /** Adds {@code claim}, and reserves room in its channels. */
-  void addClaim(Claim claim, boolean canOverflow, List<ObjectName> turnChannels) {
+  /** Adds {@code claim}, reserves room in its channels, and locks its deliveries. */
+  void addClaim(Claim claim, List<ObjectName> turnChannels) {
     registerClaim(claim);
-    reserveRoom(claim, claim.footprint.putChannels(), canOverflow, turnChannels);
-  }
-
-  private void registerClaim(Claim claim) {
-    claims.addEntry(claim);
-    if (!AttemptIds.isLegacy(claim.getId())) {
-      heldPuts.addClaim(claim);
-    }
-  }
-
-  void reserveRoom(
-      Claim claim,
-      List<ObjectName> putChannels,
-      boolean canOverflow,
-      List<ObjectName> turnChannels) {
-    if (!putChannels.isEmpty()) {
-      List<Reservation> reservations = new ArrayList<>(claim.reservations);
-      for (ObjectName channel : putChannels) {
-        reservations.add(
-            channels.reserveRoom(
-                channel,
-                canOverflow,
-                turnChannels.contains(channel),
-                claim.footprint.deliveries()));
+    List<DeliveryId> deliveries = claim.footprint.deliveries();
+    if (!claim.footprint.putChannels().isEmpty()) {
+      List<Reservation> reservations = new ArrayList<>();
+      for (ObjectName channel : claim.footprint.putChannels()) {
+        reservations.add(channels.reserveRoom(channel, turnChannels.contains(channel), deliveries));
       }
       claim.reservations = List.copyOf(reservations);
     }
-  }
-
-  /** Lets the coordinator of {@code claim} use its keys. */
-  void grantClaim(Claim claim) {
-    claim.isGranted = true;
-    List<DeliveryId> deliveries = claim.footprint.deliveries();
     for (int index = 0; index < deliveries.size(); index++) {
       channels.lockDelivery(deliveries.get(index));
     }
   }
 
-  void endGrant(Claim claim) {
-    if (claim.isGranted) {
-      claim.isGranted = false;
-      List<DeliveryId> deliveries = claim.footprint.deliveries();
-      for (int index = 0; index < deliveries.size(); index++) {
-        channels.unlockDelivery(deliveries.get(index));
-      }
-    }
+  private void registerClaim(Claim claim) {
+    claims.addEntry(claim);
+    heldPuts.addClaim(claim);
   }
 
   /** Removes {@code claim}, and ends its reservations. A request that it bound is deferred. */
   void removeClaim(Claim claim) {
-    endGrant(claim);
+    List<DeliveryId> deliveries = claim.footprint.deliveries();
+    for (int index = 0; index < deliveries.size(); index++) {
+      channels.unlockDelivery(deliveries.get(index));
+    }
     claims.removeEntry(claim.getCoordinator(), claim.getId());
     for (int index = 0; index < claim.reservations.size(); index++) {
       channels.endReservation(claim.reservations.get(index));
     }
-    if (!AttemptIds.isLegacy(claim.getId())) {
-      heldPuts.removeClaim(claim);
-    }
+    heldPuts.removeClaim(claim);
     if (claim.binding != null) {
       claim.binding.session().setPending(claim.binding.sequence(), PendingRequest.DEFERRED);
     }
@@ -145,49 +114,44 @@ public final class ClaimTable {
 
   public void capture(SnapshotWriter snapshot) {
     List<ClaimImage> images = new ArrayList<>();
-    List<ProposalImage> proposals = new ArrayList<>();
+
     for (Claim claim : copyClaims()) {
       images.add(
           new ClaimImage(
               claim.getCoordinator(),
               claim.getId(),
+              claim.getStep(),
               claim.getRank(),
-              claim.isGranted,
+              claim.getLowestPosition(),
               claim.footprint,
-              claim.reservations));
-      proposals.add(
-          new ProposalImage(claim.getStep(), claim.getLowestPosition(), claim.findRequest(shard)));
+              claim.reservations,
+              claim.findRequest(shard)));
     }
     snapshot.addAll(CLAIM_CODEC, images);
-    snapshot.addAll(PROPOSAL_CODEC, proposals);
+
     snapshot.add(POSITION_CODEC, highestPosition);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    List<ClaimImage> images = snapshot.readAll(CLAIM_CODEC);
-    List<ProposalImage> proposals =
-        Collections.nCopies(images.size(), new ProposalImage(0, 0, null));
-    if (snapshot.getFormatVersion() > 1) {
-      proposals = snapshot.readAll(PROPOSAL_CODEC);
-      highestPosition = snapshot.read(POSITION_CODEC);
-    }
-    for (int index = 0; index < images.size(); index++) {
-      ClaimImage image = images.get(index);
-      Claim claim =
-          new Claim(
-              image.coordinator(),
-              image.attemptId(),
-              proposals.get(index).step(),
-              image.rank(),
-              proposals.get(index).lowestPosition(),
-              image.footprint());
-      claim.reservations = List.copyOf(image.reservations());
-      claim.isGranted = image.isGranted();
-      registerClaim(claim);
-      RequestId request = proposals.get(index).request();
-      if (request != null) {
-        claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
-      }
+    snapshot.readAll(CLAIM_CODEC).forEach(this::importClaim);
+    highestPosition = snapshot.read(POSITION_CODEC);
+  }
+
+  /** Adds a claim whose reservations and locks the channels already have. */
+  public void importClaim(ClaimImage image) {
+    Claim claim =
+        new Claim(
+            image.coordinator(),
+            image.attemptId(),
+            image.step(),
+            image.rank(),
+            image.lowestPosition(),
+            image.footprint());
+    claim.reservations = List.copyOf(image.reservations());
+    registerClaim(claim);
+    RequestId request = image.request();
+    if (request != null) {
+      claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
     }
   }
 }

@@ -93,9 +93,9 @@ public final class Coordinator {
     return withheldResults.isEmpty() ? null : withheldResults.get(attemptId);
   }
 
-  /** Commits a transaction that needs no position. */
+  /** Commits a transaction that needs no position, and so has no puts. */
   public void commitLocally(Session session, long sequence, Outcome outcome) {
-    applier.applyUnordered(outcome.effects(), null);
+    applier.applyWrites(outcome.effects());
     sessions.completeRequest(session, sequence, outcome.createResult(objects));
   }
 
@@ -159,11 +159,11 @@ public final class Coordinator {
     sessions.completeRequest(sessions.getSession(request.sessionId()), request.sequence(), result);
   }
 
-  Effects selectEffects(Outcome outcome, int owner) {
+  private Effects selectEffects(Outcome outcome, int owner) {
     return outcome.effects().selectShard(owner, links.getShardCount());
   }
 
-  LinkCommand.Apply createApply(long attemptId, Outcome outcome, int participant) {
+  private LinkCommand.Apply createApply(long attemptId, Outcome outcome, int participant) {
     Effects effects = selectEffects(outcome, participant);
     return new LinkCommand.Apply(
         attemptId, effects, findBundle(effects, outcome.validatorBundle()));
@@ -182,7 +182,7 @@ public final class Coordinator {
     return null;
   }
 
-  void withholdResult(WithheldResult withheld) {
+  private void withholdResult(WithheldResult withheld) {
     withheldResults.put(withheld.attemptId(), withheld);
     RequestId request = withheld.request();
     if (request.origin() == shard) {
@@ -197,8 +197,7 @@ public final class Coordinator {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    if (snapshot.getFormatVersion() > 1) {
-      snapshot.readAll(RESULT_CODEC).forEach(this::withholdResult);
-    }
+
+    snapshot.readAll(RESULT_CODEC).forEach(this::withholdResult);
   }
 }

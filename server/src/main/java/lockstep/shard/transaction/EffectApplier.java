@@ -4,13 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Effects;
 import lockstep.shard.object.ObjectTable;
-import org.jspecify.annotations.Nullable;
 
 /** Installs the effects of committed transactions on this shard. */
 public final class EffectApplier {
@@ -29,10 +27,7 @@ public final class EffectApplier {
    * ends.
    */
   void applyClaimed(Effects effects, Claim claim, long position) {
-    if (AttemptIds.isLegacy(claim.getId())) {
-      applyUnordered(effects, claim);
-      return;
-    }
+
     applyWrites(effects);
     if (!effects.puts().isEmpty()) {
       List<Reservation> unused = new ArrayList<>(claim.reservations);
@@ -45,11 +40,7 @@ public final class EffectApplier {
                   unused.remove(reservation);
                   heldPuts.addPuts(
                       new HeldPuts.Puts(
-                          claim.getCoordinator(),
-                          claim.getId(),
-                          position,
-                          markRequeue(reservation, effects),
-                          values));
+                          claim.getCoordinator(), claim.getId(), position, reservation, values));
                 }
               });
       claim.reservations = List.copyOf(unused);
@@ -67,44 +58,17 @@ public final class EffectApplier {
         (channel, values) ->
             heldPuts.addPuts(
                 new HeldPuts.Puts(
-                    shard,
-                    attemptId,
-                    position,
-                    markRequeue(channels.forceReservation(channel), effects),
-                    values)));
+                    shard, attemptId, position, channels.forceReservation(channel), values)));
     applyWrites(effects);
     valuesByChannel.keySet().forEach(heldPuts::appendPuts);
-  }
-
-  /** A transaction that acknowledges a value of the channel may be its only taker. */
-  private static Reservation markRequeue(Reservation reservation, Effects effects) {
-    return effects.acknowledgements().stream()
-            .anyMatch(id -> id.channel().equals(reservation.channel()))
-        ? new Reservation(
-            reservation.channel(), reservation.channelId(), PutAccess.OPEN_FOR_REQUEUE)
-        : reservation;
   }
 
   boolean hasHeldPuts(int coordinator, long attemptId) {
     return heldPuts.hasPuts(coordinator, attemptId);
   }
 
-  /**
-   * Installs {@code effects} that have no position. Only format 1 and a forced recovery have puts
-   * among them.
-   */
-  void applyUnordered(Effects effects, @Nullable Claim claim) {
-    applyWrites(effects);
-    for (int index = 0; index < effects.puts().size(); index++) {
-      Effects.Put put = effects.puts().get(index);
-      channels.putValue(
-          put.channel(),
-          put.value(),
-          claim == null ? null : claim.findOpenReservation(put.channel()));
-    }
-  }
-
-  private void applyWrites(Effects effects) {
+  /** Installs the writes and acknowledgements of {@code effects}. */
+  void applyWrites(Effects effects) {
     for (int index = 0; index < effects.writes().size(); index++) {
       objects.applyWrite(effects.writes().get(index));
     }

@@ -5,11 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
-import lockstep.shard.channel.UntakenPuts;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
@@ -20,7 +18,7 @@ import lockstep.wire.Codec;
  */
 public final class HeldPuts {
   /** The puts of one attempt on the channel of {@code reservation}, whose room they keep. */
-  record Puts(
+  public record Puts(
       int coordinator,
       long attemptId,
       long position,
@@ -31,10 +29,7 @@ public final class HeldPuts {
   public interface Listener {
     Listener NONE = (coordinator, attemptId) -> {};
 
-    /**
-     * The last put of an attempt on this shard has been appended, and none is in {@link
-     * UntakenPuts}.
-     */
+    /** The last put of an attempt on this shard has been appended. */
     void onAppended(int coordinator, long attemptId);
   }
 
@@ -58,8 +53,6 @@ public final class HeldPuts {
 
   public HeldPuts(ChannelTable channels) {
     this.channels = channels;
-    channels.untakenPuts.setListener(
-        put -> removePendingChannel(put.coordinator(), put.attemptId()));
   }
 
   public void setListener(Listener listener) {
@@ -103,14 +96,14 @@ public final class HeldPuts {
   }
 
   /** Holds {@code puts} at least until the next {@link #appendPuts} on their channel. */
-  void addPuts(Puts puts) {
+  public void addPuts(Puts puts) {
     TreeMap<Long, Puts> queue = getOrder(puts.reservation().channel()).putsByPosition;
     long position = puts.position();
     // Only a forced recovery can repeat a position.
     while (queue.putIfAbsent(position, puts) != null) {
       position++;
     }
-    addPendingChannel(puts.coordinator(), puts.attemptId());
+    channelCounts.merge(new AttemptKey(puts.coordinator(), puts.attemptId()), 1, Integer::sum);
     puts.values().forEach(value -> byteCount += value.length);
   }
 
@@ -120,17 +113,9 @@ public final class HeldPuts {
     long limit = order.claimCounts.isEmpty() ? Long.MAX_VALUE : order.claimCounts.firstKey();
     while (!order.putsByPosition.isEmpty() && order.putsByPosition.firstKey() <= limit) {
       Puts puts = order.putsByPosition.pollFirstEntry().getValue();
-      for (int index = 0; index < puts.values().size(); index++) {
-        byte[] value = puts.values().get(index);
-        long valueId = channels.getLastId() + 1;
-        channels.putValue(channel, value, puts.reservation());
+      for (byte[] value : puts.values()) {
+        channels.putValue(puts.reservation(), value);
         byteCount -= value.length;
-        if (index == 0
-            && puts.reservation().access() != PutAccess.OPEN_FOR_REQUEUE
-            && channels.untakenPuts.tryAddPut(
-                new UntakenPuts.Put(puts.coordinator(), puts.attemptId(), channel, valueId))) {
-          addPendingChannel(puts.coordinator(), puts.attemptId());
-        }
       }
       channels.endReservation(puts.reservation());
       removePendingChannel(puts.coordinator(), puts.attemptId());
@@ -138,10 +123,6 @@ public final class HeldPuts {
     if (order.claimCounts.isEmpty()) {
       orders.remove(channel);
     }
-  }
-
-  private void addPendingChannel(int coordinator, long attemptId) {
-    channelCounts.merge(new AttemptKey(coordinator, attemptId), 1, Integer::sum);
   }
 
   private void removePendingChannel(int coordinator, long attemptId) {
@@ -161,16 +142,9 @@ public final class HeldPuts {
         PUTS_CODEC,
         new TreeMap<>(orders)
             .values().stream().flatMap(order -> order.putsByPosition.values().stream()).toList());
-    channels.untakenPuts.capture(snapshot);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    if (snapshot.getFormatVersion() > 1) {
-      snapshot.readAll(PUTS_CODEC).forEach(this::addPuts);
-    }
-    if (snapshot.getFormatVersion() > 2) {
-      channels.untakenPuts.restore(
-          snapshot, put -> addPendingChannel(put.coordinator(), put.attemptId()));
-    }
+    snapshot.readAll(PUTS_CODEC).forEach(this::addPuts);
   }
 }

@@ -45,8 +45,7 @@ public final class Participant {
             proposal.rank(),
             Math.max(proposal.rank(), claims.getHighestPosition() + 1),
             proposal.footprint());
-    claims.addClaim(claim, proposal.canOverflow(), turnChannels);
-    claims.grantClaim(claim);
+    claims.addClaim(claim, turnChannels);
     RequestId request = proposal.request();
     if (request != null) {
       claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
@@ -72,10 +71,10 @@ public final class Participant {
       return true;
     }
     Claim claim = claims.findClaim(coordinator, apply.attemptId());
-    return claim != null && claim.isGranted && canApplyWrites(apply);
+    return claim != null && canApplyWrites(apply);
   }
 
-  public boolean canApplyWrites(LinkCommand.Apply apply) {
+  private boolean canApplyWrites(LinkCommand.Apply apply) {
     List<ObjectWrite> writes = apply.effects().writes();
     for (int index = 0; index < writes.size(); index++) {
       if (!canApply(writes.get(index), apply.bundle())) {
@@ -100,7 +99,7 @@ public final class Participant {
     LinkCommand.Apply apply = decision.apply();
     Claim claim = claims.findClaim(coordinator, apply.attemptId());
     if (!apply.effects().isEmpty()) {
-      if (claim == null || !claim.isGranted) {
+      if (claim == null) {
         throw new IllegalStateException(
             "shard " + coordinator + " executed ungranted attempt " + apply.attemptId());
       }
@@ -115,13 +114,6 @@ public final class Participant {
     if (decision instanceof LinkCommand.Complete complete && claim.binding != null) {
       completeRequest(claim.binding, complete.result());
     }
-  }
-
-  /** Installs the effects of an attempt whose claim a forced recovery has dropped. */
-  public void applyUnclaimedDecision(LinkCommand.Decision decision) {
-    installBundle(decision.apply().bundle());
-    applier.applyUnordered(decision.apply().effects(), null);
-    claims.recordPosition(decision.position());
   }
 
   private void installBundle(LinkCommand.@Nullable Bundle bundle) {
@@ -145,8 +137,7 @@ public final class Participant {
             ended.getRank(),
             ended.getLowestPosition(),
             Footprint.EMPTY);
-    claims.addClaim(claim, false, List.of());
-    claims.grantClaim(claim);
+    claims.addClaim(claim, List.of());
     claim.bindRequest(binding.session(), binding.sequence());
   }
 }

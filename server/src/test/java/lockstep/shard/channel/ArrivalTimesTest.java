@@ -12,7 +12,7 @@ class ArrivalTimesTest {
     int maxRangeCount = 0;
     for (long id = 1; id <= valueCount; id++) {
       times.startRange(id, id * ArrivalTimes.RESOLUTION_MILLIS);
-      maxRangeCount = Math.max(maxRangeCount, times.ranges.size());
+      maxRangeCount = Math.max(maxRangeCount, times.copyRanges().size());
     }
     assertThat(maxRangeCount).isLessThanOrEqualTo(512);
     for (long id = 1; id <= valueCount; id += 997) {

@@ -16,14 +16,12 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
-import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 class RecordTableTest {
   @Test
   void snapshotIgnoresWritesBeforeAndWhileItIsRead() throws IOException {
-    ObjectTable table =
-        new ObjectTable(new BundleStore(), new WatchTable(() -> FormatVersion.CURRENT));
+    ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
     List<ObjectName> names =
         IntStream.range(0, 2000).mapToObj(index -> ObjectName.of("n" + index)).toList();
     StoredObject initial = new StoredObject(ObjectKind.ATOM, createValue(100, 0), null, null);
@@ -40,8 +38,7 @@ class RecordTableTest {
     names.forEach(name -> table.applyWrite(new ObjectWrite.Replace(name, initial, true)));
     names.forEach(name -> table.setValue(name, createValue(91, 3)));
 
-    ObjectTable restored =
-        new ObjectTable(new BundleStore(), new WatchTable(() -> FormatVersion.CURRENT));
+    ObjectTable restored = new ObjectTable(new BundleStore(), new WatchTable());
     restored.restore(new SnapshotReader(input));
     for (ObjectName name : names) {
       assertThat(restored.findObject(name).value()).isEqualTo(createValue(90, 1));
@@ -75,8 +72,7 @@ class RecordTableTest {
   @Test
   void behavesLikeMapWhileGrowingAndShrinking() {
     Random random = new Random(1);
-    ObjectTable table =
-        new ObjectTable(new BundleStore(), new WatchTable(() -> FormatVersion.CURRENT));
+    ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
     Map<ObjectName, byte[]> expectedValues = new HashMap<>();
     List<ObjectName> names =
         IntStream.range(0, 3000)

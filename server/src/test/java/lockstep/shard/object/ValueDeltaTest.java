@@ -12,7 +12,6 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.wire.Codec;
-import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 class ValueDeltaTest {
@@ -20,8 +19,7 @@ class ValueDeltaTest {
   private static final ObjectName NAME = ObjectName.of("parcel");
 
   private final Random random = new Random(1);
-  private final ObjectTable table =
-      new ObjectTable(new BundleStore(), new WatchTable(() -> FormatVersion.CURRENT));
+  private final ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
 
   @Test
   void reproducesRandomlyEditedValuesInAtMostHalfTheirSize() {
