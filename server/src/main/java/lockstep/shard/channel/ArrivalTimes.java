@@ -65,7 +65,7 @@ public final class ArrivalTimes {
     ranges.subList(lastIndex + 1, ranges.size()).clear();
   }
 
-  /** Returns 0 for a value that precedes all ranges, as those of format 1 do. */
+  /** Returns 0 for a value that precedes all ranges. */
   long estimateAgeMillis(long valueId, long nowMillis) {
     int match =
         Collections.binarySearch(
