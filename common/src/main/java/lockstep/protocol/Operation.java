@@ -282,20 +282,11 @@ public sealed interface Operation {
     }
   }
 
-  /** Passes the session's unused notices on to other sessions. Result: {@link Result.Done}. */
-  @Tag(42)
-  record ReleaseNotices(ObjectName channel) implements ChannelOperation {}
-
-  /** Like {@link ReleaseNotices}, for up to {@code count} notices. */
+  /**
+   * Passes up to {@code count} unused notices on to other sessions. Result: {@link Result.Done}.
+   */
   @Tag(220)
   record ReduceNotices(ObjectName channel, int count) implements ChannelOperation {}
-
-  /**
-   * Takes nothing and does not wait. Result: {@link Result.WouldBlock} or {@link Result.Closed} as
-   * for a {@link Poll}, and otherwise {@link Result.Done}.
-   */
-  @Tag(24)
-  record Peek(ObjectName channel) implements ChannelOperation {}
 
   /** Changes nothing. Result: {@link Result.Statistics}. */
   @Tag(27)

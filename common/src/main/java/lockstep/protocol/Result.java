@@ -80,7 +80,7 @@ public sealed interface Result {
 
   /**
    * Asks the session for {@code noticeCount} polls. A notice reserves no value, but no other
-   * session is told of that value until a poll, {@link Operation.ReleaseNotices} or the end of the
+   * session is told of that value until a poll, {@link Operation.ReduceNotices} or the end of the
    * taker epoch has ended the notice.
    *
    * @param hasMoreValues whether the channel has further values, for which nobody has a notice

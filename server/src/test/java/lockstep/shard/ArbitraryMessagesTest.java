@@ -227,8 +227,8 @@ class ArbitraryMessagesTest {
         case 13 ->
             random.nextBoolean()
                 ? new Operation.CancelDemand(name)
-                : new Operation.ReleaseNotices(name);
-        case 14 -> random.nextBoolean() ? new Operation.Poll(name) : new Operation.Peek(name);
+                : new Operation.ReduceNotices(name, (int) generateNumber());
+        case 14 -> new Operation.Poll(name);
         case 15 -> new Operation.AwaitNotice(name, (int) generateNumber());
         case 16 -> new Operation.Ack(generateDelivery());
         case 17, 18 ->

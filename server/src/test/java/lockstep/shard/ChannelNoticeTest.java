@@ -83,7 +83,7 @@ class ChannelNoticeTest {
   @Test
   void releasedNoticeGoesToNextWait() {
     notifyFirstOfTwo();
-    first.call(new Operation.ReleaseNotices(channel));
+    first.call(new Operation.ReduceNotices(channel, Integer.MAX_VALUE));
     assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
   }
 

@@ -282,7 +282,6 @@ class ChannelTransactionTest {
     producer.put(channel, "no key");
     assertThat(worker.call(poll)).isInstanceOf(Result.Taken.class);
     assertThat(worker.call(poll)).isEqualTo(new Result.ShardUnreachable(0));
-    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.ShardUnreachable(0));
 
     restoreCoordinator();
     assertThat(worker.call(poll)).isInstanceOf(Result.Taken.class);

@@ -132,7 +132,7 @@ class PutAdmissionTest {
     createChannel(Kind.UNBUFFERED, 0);
     worker.send(new Operation.AwaitNotice(channel, 1));
     long offer = offerValue();
-    worker.call(new Operation.ReleaseNotices(channel));
+    worker.call(new Operation.ReduceNotices(channel, Integer.MAX_VALUE));
     assertThat(producer.results.get(offer)).isEqualTo(WOULD_BLOCK);
     assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
   }
@@ -160,7 +160,7 @@ class PutAdmissionTest {
               Result.Taken.class,
               taken -> assertThat(taken.delivery().value()).asString().isEqualTo(expected));
     }
-    worker.call(new Operation.ReleaseNotices(channel));
+    worker.call(new Operation.ReduceNotices(channel, Integer.MAX_VALUE));
     assertThat(takeValues(2)).containsExactly(lastValue);
   }
 

@@ -157,23 +157,21 @@ class TransactionTurnTest {
     return transaction;
   }
 
-  private void findChannelEmpty(boolean isPeek) {
-    assertThat(worker.call(isPeek ? new Operation.Peek(channel) : new Operation.Poll(channel)))
-        .isEqualTo(new Result.WouldBlock());
+  private void findChannelEmpty() {
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void idleTurnYieldsItsRoomToOneAltsPutIfAPollingTakerStarves(boolean isPeek) {
+  @Test
+  void idleTurnYieldsItsRoomToOneAltsPutIfAPollingTakerStarves() {
     ObjectName other = fixture.createName("other", 0);
     List<Long> reservations = new ArrayList<>();
     Runnable reserve = () -> reservations.add(producer.send(new Operation.Reserve(channel, true)));
     long transaction = startIdleTurn(other, reserve);
     reserve.run();
     assertThat(producer.results).doesNotContainKey(reservations.get(0));
-    findChannelEmpty(isPeek);
+    findChannelEmpty();
     assertThat(producer.results).containsEntry(reservations.get(0), new Result.Done());
-    findChannelEmpty(isPeek);
+    findChannelEmpty();
     producer.call(
         new Operation.PutReserved(
             channel, reservations.get(0), "alts".getBytes(StandardCharsets.UTF_8)));
@@ -194,11 +192,11 @@ class TransactionTurnTest {
   }
 
   @Test
-  void idleTurnYieldsItsRoomToALaterTransactionIfAPeekFindsNothing() {
+  void idleTurnYieldsItsRoomToALaterTransactionIfAPollFindsNothing() {
     ObjectName other = fixture.createName("other", 0);
     startIdleTurn(other, () -> startTransaction(0, List.of(), channel));
-    findChannelEmpty(true);
-    assertThat(worker.call(new Operation.Peek(channel))).isEqualTo(new Result.Done());
+    findChannelEmpty();
+
     assertThat(pollValue()).isEqualTo("transaction");
     producer.demand(other, 1);
   }

@@ -263,8 +263,7 @@ final class Request extends ClientCommand implements Cancellable {
     }
     ClientSession target = shard.getSession();
     if (operation instanceof Operation.DeleteChannel
-        || operation instanceof Operation.GetStatistics
-        || operation instanceof Operation.Peek) {
+        || operation instanceof Operation.GetStatistics) {
       target.putBarriers.startInOrder(this, getChannel(), () -> target.submit(this));
       return;
     }

@@ -131,7 +131,7 @@ final class LifecycleActions {
     }
     for (ObjectName channel : channels) {
       submitOperation(
-          new Operation.Peek(channel),
+          new Operation.GetStatistics(channel),
           result -> {
             if (!isNotFound(result)) {
               onFound.accept(channel);

@@ -73,14 +73,10 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.Poll) {
       endNotices(channel, session, 1);
       return pollValue(channel, session);
-    } else if (operation instanceof Operation.ReleaseNotices) {
-      endNotices(channel, session, Integer.MAX_VALUE);
-      return DONE;
+
     } else if (operation instanceof Operation.ReduceNotices reduction) {
       endNotices(channel, session, Math.max(reduction.count(), 0));
       return DONE;
-    } else if (operation instanceof Operation.Peek) {
-      return channel.hasValue() ? DONE : describeEmptyChannel(channel, session);
 
     } else if (operation instanceof Operation.AwaitNotice) {
       return parkRequest(channel, session, sequence, operation);
@@ -285,10 +281,7 @@ public final class ChannelRequests {
         return new Result.Taken(delivery);
       }
     }
-    return describeEmptyChannel(channel, session);
-  }
 
-  private Result describeEmptyChannel(Channel channel, Session session) {
     Subscription subscription = channel.subscriptions.get(session.getId());
     int ownIdleCount = subscription != null && subscription.isIdleHolder() ? 1 : 0;
     return channel.isExhausted() && channel.idleHolderCount == ownIdleCount ? CLOSED : WOULD_BLOCK;

@@ -29,9 +29,7 @@ final class AcknowledgementWaiter implements RunningRequest {
   }
 
   static boolean canDefer(Operation operation) {
-    return operation instanceof Operation.Poll
-        || operation instanceof Operation.Peek
-        || operation instanceof Operation.GetStatistics;
+    return operation instanceof Operation.Poll || operation instanceof Operation.GetStatistics;
   }
 
   /** Returns null if {@code operation} may run now. Otherwise {@code task} runs when it may. */

@@ -437,7 +437,7 @@ final class RequestAdmission {
       } else if (operation instanceof Operation.GetStatistics) {
         delayTimer.advanceClock();
         delayTimer.recordArrivals();
-      } else if (operation instanceof Operation.Poll || operation instanceof Operation.Peek) {
+      } else if (operation instanceof Operation.Poll) {
         probeResponder.recordPoll(channelOperation.channel());
       }
       log.appendCommand(

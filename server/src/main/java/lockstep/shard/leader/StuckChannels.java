@@ -20,7 +20,7 @@ final class StuckChannels {
 
   /** Returns null if {@code operation} may be applied. */
   static @Nullable Result findRefusal(LeaderLog log, Operation.ChannelOperation operation) {
-    boolean isPoll = operation instanceof Operation.Poll || operation instanceof Operation.Peek;
+    boolean isPoll = operation instanceof Operation.Poll;
     Channel channel =
         isPoll || ChannelChanges.isOffer(operation)
             ? log.state.channels.findChannel(operation.channel())
