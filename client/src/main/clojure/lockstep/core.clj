@@ -89,7 +89,8 @@
   and can be stored in other objects or put on channels.
 
   With `initial-value`, creates the atom unless it exists; one that exists keeps its value,
-  validator, metadata and TTL. Without, performs no I/O.
+  validator, metadata and TTL. If it has no validator, it gets `:validator`, which its value must
+  satisfy. Without `initial-value`, performs no I/O.
 
   Options:
     :validator  a pure predicate that every value must satisfy, for all clients

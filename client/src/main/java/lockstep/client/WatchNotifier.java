@@ -12,7 +12,9 @@ import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
+import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,7 @@ final class WatchNotifier implements WatchHandler {
   private boolean isDraining;
   private boolean isStopped;
 
-  private record Event(IFn callback, byte[] oldValue, byte[] newValue) {
+  private record Event(IFn callback, byte[] oldValue, byte[] newValue, boolean isMerged) {
     /** The old value is the new one of the event before, except at the head of the queue. */
     long countBytes() {
       return ClientMemoryBudget.OVERHEAD_BYTES + (long) newValue.length;
@@ -156,6 +158,24 @@ final class WatchNotifier implements WatchHandler {
   }
 
   @Override
+  public void handleSkip() {
+    runtime
+        .getPortExecutor()
+        .execute(() -> reportSkip("it fell too far behind, or its session expired"));
+  }
+
+  private void reportSkip(String cause) {
+    UncaughtErrors.reportError(
+        new LockstepException(
+            ErrorType.WATCH_SKIPPED,
+            "a watch of "
+                + target
+                + " may have skipped commits, because "
+                + cause
+                + "; use a channel for events that must all arrive"));
+  }
+
+  @Override
   public void handleSuspension(RequestFailure reason) {
     runtime
         .getPortExecutor()
@@ -199,6 +219,7 @@ final class WatchNotifier implements WatchHandler {
       return false;
     }
     byte[] previousValue = oldValue;
+    boolean isMerged = false;
     if (events.isEmpty()) {
       memory.addUsage(oldValue.length);
     } else if (events.size() >= MAX_QUEUED_EVENTS
@@ -208,8 +229,9 @@ final class WatchNotifier implements WatchHandler {
       queuedBytes -= last.newValue.length;
       memory.addUsage(-last.countBytes());
       previousValue = last.oldValue;
+      isMerged = true;
     }
-    Event event = new Event(callback, previousValue, newValue);
+    Event event = new Event(callback, previousValue, newValue, isMerged);
     events.addLast(event);
     queuedBytes += newValue.length;
     memory.addUsage(event.countBytes());
@@ -238,6 +260,9 @@ final class WatchNotifier implements WatchHandler {
   private void drainEvents() {
     callbackThread = Thread.currentThread();
     for (Event event = pollEvent(); event != null; event = pollEvent()) {
+      if (event.isMerged) {
+        reportSkip("its callback is too slow");
+      }
       try {
         event.callback.invoke(
             key, target, runtime.decodeValue(event.oldValue), runtime.decodeValue(event.newValue));

@@ -1,6 +1,8 @@
 package lockstep.function;
 
 import java.util.List;
+import java.util.Locale;
+import lockstep.protocol.CallerLocale;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,20 @@ public record Bundle(
   /** The versions of the record classes that the client has loaded. */
   @Tag(5)
   public record RecordLayoutsDefinition(List<EncodedLayout> layouts) implements Definition {}
+
+  /** The client's {@link CallerLocale}, with language tags. Format versions 1 to 3 had none. */
+  @Tag(6)
+  public record LocaleDefinition(
+      String timeZoneId, String languageTag, String formatTag, String displayTag)
+      implements Definition {
+    CallerLocale parseLocale() {
+      return new CallerLocale(
+          timeZoneId,
+          Locale.forLanguageTag(languageTag),
+          Locale.forLanguageTag(formatTag),
+          Locale.forLanguageTag(displayTag));
+    }
+  }
 
   /** The {@link lockstep.value.RecordLayout} of one class. */
   public record EncodedLayout(String className, byte[] layout) {}

@@ -270,6 +270,8 @@ final class BundleBuilder implements Reachability.Listener {
       return new Bundle.RequestedClassDefinition(requested.name());
     } else if (definition instanceof RecordLayouts layouts) {
       return layouts.definition;
+    } else if (definition instanceof LocaleRoot root) {
+      return root.createDefinition();
     } else if (definition instanceof CapturedCollection captured) {
       return new Bundle.CollectionDefinition(
           encodeData(null, writer -> writer.writeValue(captured.collection())));

@@ -60,8 +60,10 @@ public final class CallEncoder {
   private final CodeVerifier verifier;
   private final CodeResolver codeResolver;
 
-  /** The built-in Vars that have passed the verifier, and whether each one prints. */
-  private final Map<Keyword, Boolean> verifiedVars = new ConcurrentHashMap<>();
+  /** What a built-in Var that has passed the verifier needs besides its name. */
+  private record VarNeeds(boolean isPrinting, boolean readsLocale) {}
+
+  private final Map<Keyword, VarNeeds> verifiedVars = new ConcurrentHashMap<>();
 
   /** The key lists the classes, Vars and other definitions that a payload names, in order. */
   private final Map<List<Object>, CapturedBundle> bundles = new ConcurrentHashMap<>();
@@ -351,6 +353,7 @@ public final class CallEncoder {
     private final boolean canSetBindings;
     private boolean hasBuiltInFunction;
     private boolean namesPrintingFunction;
+    private boolean readsLocale;
 
     private boolean promotesCollections;
     private boolean isInLargeCollection;
@@ -427,6 +430,9 @@ public final class CallEncoder {
         OmittedBindings.listRequestedVars(inclusion.classes).stream()
             .filter(CallEncoder.this::isShippable)
             .forEach(this::getDefinitionIndex);
+      }
+      if (readsLocale || !roots.isEmpty()) {
+        getDefinitionIndex(LocaleRoot.getCurrent());
       }
       if (includesExtensions && (hasBuiltInFunction || hasClojureRecord || !roots.isEmpty())) {
         RecordLayouts layouts = getRecordLayouts();
@@ -564,13 +570,16 @@ public final class CallEncoder {
     @Override
     void onBuiltInVar(Var var, Keyword name) {
       hasBuiltInFunction = true;
-      Boolean isPrinting = verifiedVars.get(name);
-      if (isPrinting == null) {
-        verifier.verifyVar(name.sym.toString());
-        isPrinting = ExtensionTables.isPrintingFunction(name.sym.toString());
-        verifiedVars.put(name, isPrinting);
+      VarNeeds needs = verifiedVars.get(name);
+      if (needs == null) {
+        String qualifiedName = name.sym.toString();
+        verifier.verifyVar(qualifiedName);
+        boolean isPrinting = ExtensionTables.isPrintingFunction(qualifiedName);
+        needs = new VarNeeds(isPrinting, isPrinting || LocaleRoot.isCaseFunction(qualifiedName));
+        verifiedVars.put(name, needs);
       }
-      namesPrintingFunction |= isPrinting;
+      namesPrintingFunction |= needs.isPrinting();
+      readsLocale |= needs.readsLocale();
     }
 
     /** Writes the bindings that the code of the call can see, and returns its bundle. */

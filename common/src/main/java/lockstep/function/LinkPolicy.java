@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import lockstep.protocol.CallerLocale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ public interface LinkPolicy {
 
   default Clock createSystemClock(ZoneId zone) {
     return Clock.system(zone);
+  }
+
+  /** Sets the defaults that this thread's shipped code sees, and returns the previous ones. */
+  default @Nullable CallerLocale replaceLocale(@Nullable CallerLocale locale) {
+    return null;
   }
 
   /** Receives a log entry of running code; see {@link CallerOutputs}. */

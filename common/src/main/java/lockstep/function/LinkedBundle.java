@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import lockstep.protocol.CallerLocale;
 import lockstep.value.HandleResolver;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -60,6 +61,11 @@ public final class LinkedBundle {
   public static LinkedBundle createEmpty(LinkPolicy policy, HandleResolver handleResolver) {
     ClassLoader loader = LinkedBundle.class.getClassLoader();
     return new LinkedBundle(new LinkedCode(null, EMPTY, loader, policy, handleResolver));
+  }
+
+  /** Returns the defaults with which this bundle's code runs, or null if it has none. */
+  public @Nullable CallerLocale getLocale() {
+    return code.locale;
   }
 
   /** Returns the codec for state, which decodes records with this bundle's classes. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import lockstep.protocol.CallerLocale;
 import lockstep.protocol.Limits;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
@@ -46,6 +47,7 @@ final class LinkedCode implements CodeResolver {
   final int collectionBytes;
   final DataLinker data;
   MutableData mutableData = MutableData.NONE;
+  @Nullable CallerLocale locale;
 
   /** The layouts of the generic records in this bundle's data, by class name. */
   final Map<String, RecordLayout> genericLayouts = new HashMap<>();
@@ -83,6 +85,8 @@ final class LinkedCode implements CodeResolver {
         requestedClassNames.add(requested.name());
       } else if (definition instanceof Bundle.RecordLayoutsDefinition table) {
         table.layouts().forEach(entry -> encodedLayouts.put(entry.className(), entry.layout()));
+      } else if (definition instanceof Bundle.LocaleDefinition defaults && locale == null) {
+        locale = defaults.parseLocale();
       }
     }
     data = new DataLinker(this, bundle);
@@ -101,7 +105,12 @@ final class LinkedCode implements CodeResolver {
   }
 
   void linkData() {
-    mutableData = data.linkData();
+    CallerLocale previousLocale = policy.replaceLocale(locale);
+    try {
+      mutableData = data.linkData();
+    } finally {
+      policy.replaceLocale(previousLocale);
+    }
     for (int index = 0; index < objects.length; index++) {
       // The definition of a redefined class is an alias of that of the class itself.
       if (!(objects[index] instanceof Class)
@@ -147,7 +156,8 @@ final class LinkedCode implements CodeResolver {
     } else if (definition instanceof Bundle.CollectionDefinition collection) {
       return data.createObject(index, collection.value());
     } else if (definition instanceof Bundle.RequestedClassDefinition
-        || definition instanceof Bundle.RecordLayoutsDefinition) {
+        || definition instanceof Bundle.RecordLayoutsDefinition
+        || definition instanceof Bundle.LocaleDefinition) {
       return definition;
     }
     return data.createObject(index, ((Bundle.ObjectDefinition) definition).value());

@@ -6,6 +6,7 @@ import clojure.lang.Var;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import lockstep.protocol.CallerLocale;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
 import lockstep.value.ValueCodec;
@@ -63,12 +64,19 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
     Associative bindings = values.length > 1 && values[1] instanceof Associative map ? map : null;
     InheritedBindings inherited =
         linked.createInheritedBindings(comparator, bindings, source, call);
-    return (first, second) ->
-        compareWithBindings(
+    return (first, second) -> {
+      // The order must not depend on the process that looks a key up.
+      CallerLocale previousLocale = policy.replaceLocale(linked.getLocale());
+      try {
+        return compareWithBindings(
             comparator,
             inherited == null ? bindings : inherited.resolveBindings(),
             linked.convertValue(first, source, call),
             linked.convertValue(second, source, call));
+      } finally {
+        policy.replaceLocale(previousLocale);
+      }
+    };
   }
 
   private static int compareWithBindings(

@@ -17,7 +17,10 @@ public enum ErrorType {
   NOT_FOUND("not-found", "not-found"),
 
   /** The client does not hold the delivery: it was acknowledged or given to another taker. */
-  DELIVERY_REVOKED("delivery-revoked", "conflict");
+  DELIVERY_REVOKED("delivery-revoked", "conflict"),
+
+  /** A watch may have missed commits. Only the uncaught exception handler receives this. */
+  WATCH_SKIPPED("watch-skipped", "busy");
 
   private final String keywordName;
   private final String anomalyCategory;

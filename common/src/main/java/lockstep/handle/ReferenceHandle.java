@@ -37,7 +37,13 @@ public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRe
     return create(initialValue, null);
   }
 
-  /** As {@link #create(Object)}. An object that exists keeps its own validator. */
+  /**
+   * As {@link #create(Object)}. An object that exists keeps its own validator. One that has none
+   * gets {@code validator}.
+   *
+   * @throws IllegalStateException if {@code validator} refuses the value that it would be installed
+   *     on
+   */
   default boolean create(T initialValue, @Nullable Validator<T> validator) {
     return create(initialValue, validator, null);
   }

@@ -144,10 +144,16 @@ public sealed interface ServerMessage {
    * current version.
    *
    * @param value the encoded value, or null if the object was deleted, which ends the watch
+   * @param isCatchUp whether it replaces the events that the shard has dropped
    */
   @Tag(12)
   record WatchEvent(
-      int shard, long sessionId, ObjectName name, long version, byte @Nullable [] value)
+      int shard,
+      long sessionId,
+      ObjectName name,
+      long version,
+      byte @Nullable [] value,
+      boolean isCatchUp)
       implements ServerMessage {}
 
   /**

@@ -8,6 +8,9 @@ import clojure.lang.Util;
 import clojure.lang.Var;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import lockstep.function.CallEncoder;
 import lockstep.function.CapturedCall;
 import lockstep.function.verifier.VerificationException;
@@ -16,6 +19,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.ComparisonEvaluator;
+import lockstep.sandbox.guard.Meter;
 import lockstep.value.PartialValue;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -30,6 +34,16 @@ import org.jspecify.annotations.Nullable;
 public final class SandboxedComparator implements Comparator<Object> {
   /** A call that names it carries the application's methods of {@code print-method}. */
   private static final Var PRINTING_FUNCTION = RT.var("clojure.core", "str");
+
+  /** A comparison blocks on nothing, so further threads would not help. */
+  private static final Executor PLATFORM_THREADS =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(),
+          task -> {
+            Thread thread = new Thread(task, "lockstep-comparator");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   private final CallEncoder encoder;
   private final ValueCodec codec;
@@ -91,11 +105,19 @@ public final class SandboxedComparator implements Comparator<Object> {
   private Result evaluateCopy(Object pair, byte @Nullable [] elements) {
     while (true) {
       CapturedCall call = encoder.encode(elements == null ? pair : null, PRINTING_FUNCTION);
-      Result result = evaluator.compareElements(call.call(), call.bundle(), elements);
+      Result result =
+          runMeasurably(() -> evaluator.compareElements(call.call(), call.bundle(), elements));
       if (!encoder.acceptClassRequest(call.requestedClasses(), result)) {
         return result;
       }
     }
+  }
+
+  /** The JVM measures neither the CPU time nor the allocation of a virtual thread. */
+  private static Result runMeasurably(Supplier<Result> comparison) {
+    return Meter.canMeasureCurrentThread()
+        ? comparison.get()
+        : CompletableFuture.supplyAsync(comparison, PLATFORM_THREADS).join();
   }
 
   /**

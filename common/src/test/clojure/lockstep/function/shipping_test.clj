@@ -20,14 +20,15 @@
     (testing case-name
       (is (= (apply f state arguments) (apply run-shipped f state arguments))))))
 
-(defn- ships-only-record-layouts? [^CapturedCall call]
+(defn- ships-only-layouts-and-locale? [^CapturedCall call]
   (let [^Bundle bundle (.decode Bundle/CODEC (.bundle call))]
     (and (empty? (.classes bundle))
-         (= [lockstep.function.Bundle$RecordLayoutsDefinition] (map class (.definitions bundle))))))
+         (= [lockstep.function.Bundle$RecordLayoutsDefinition]
+            (remove #{lockstep.function.Bundle$LocaleDefinition} (map class (.definitions bundle)))))))
 
 (deftest built-in-calls-ship-no-code
   (is (nil? (get-bundle-id 1 {:k "text"})))
-  (is (ships-only-record-layouts? (encode-call inc)))
+  (is (ships-only-layouts-and-locale? (encode-call inc)))
   (is (= (get-bundle-id inc) (get-bundle-id update :k + 1 (corpus/->Point 1 2) (sorted-set-by > 1)))))
 
 (deftest allowed-core-functions-travel-by-name
@@ -41,7 +42,7 @@
                 [var call])]
     (is (< 400 (count calls)))
     (doseq [[var ^CapturedCall call] calls]
-      (is (ships-only-record-layouts? call) var)
+      (is (ships-only-layouts-and-locale? call) var)
       (is (= [var @var] (seq (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))))))))
 
 (deftest a-missing-to-string-is-an-error

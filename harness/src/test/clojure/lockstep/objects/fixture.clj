@@ -40,3 +40,10 @@
     (cond (condition) true
           (zero? remaining-polls) false
           :else (do (Thread/sleep 5) (recur (dec remaining-polls))))))
+
+(defn call-in-turkish
+  "Calls `f` while the default locale is one in which the lower case of I has no dot."
+  [f]
+  (let [locale (java.util.Locale/getDefault)]
+    (java.util.Locale/setDefault (java.util.Locale/forLanguageTag "tr-TR"))
+    (try (f) (finally (java.util.Locale/setDefault locale)))))

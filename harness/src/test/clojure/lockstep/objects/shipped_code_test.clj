@@ -98,11 +98,12 @@
         (doseq [[protocol original] originals]
           (-reset-methods (alter-var-root protocol (constantly original))))))))
 
-(deftest a-call-of-built-ins-ships-only-record-layouts
-  (doseq [f [inc str]
+(deftest a-call-of-built-ins-ships-only-the-locale-and-record-layouts
+  (doseq [[f locale-definitions] {inc [] str [lockstep.function.Bundle$LocaleDefinition]}
           :let [call (.encode (CallEncoder. (BundleVerifier.) nil) (object-array [f]))
                 ^lockstep.function.Bundle bundle (.decode lockstep.function.Bundle/CODEC (.bundle call))]]
-    (is (= [lockstep.function.Bundle$RecordLayoutsDefinition] (map class (.definitions bundle))))))
+    (is (= (conj locale-definitions lockstep.function.Bundle$RecordLayoutsDefinition)
+           (map class (.definitions bundle))))))
 
 (deftest changes-to-captured-objects-are-refused
   (let [numbers (long-array [1 2])

@@ -117,3 +117,9 @@
     (swap! rates (fn [_] (java.util.Collections/unmodifiableMap (sorted-map 1 :a))))
     (is (= :a (get @rates (int 1))))
     (is (= :a (swap! rates #(get % (int 1)))))))
+
+(deftest a-comparator-keeps-the-locale-with-which-it-was-stored
+  (let [codes (fixture/call-in-turkish
+               #(fixture/create-atom (sorted-set-by (fn [^String a ^String b] (compare (.toLowerCase a) (.toLowerCase b))) "I")))]
+    (is (= ["i" "I"] (seq (conj @codes "i"))))
+    (is (= ["i" "I"] (seq (swap! codes conj "i"))))))

@@ -97,3 +97,19 @@
       (is (= (->Order 3) (swap! order update :quantity inc)))
       (is (thrown-with-msg? IllegalStateException #"Invalid reference state" (reset! order (->Order 10)))))
     (finally (remove-method print-method Order))))
+
+(deftest an-existing-object-without-a-validator-gets-the-given-one
+  (doseq [open-object [ls/atom ls/ref]]
+    (let [object-name (fixture/generate-name)
+          stock (open-object fixture/client object-name 1)]
+      (is (thrown? IllegalStateException (open-object fixture/client object-name 2 :validator even?)))
+      (is (nil? (get-validator stock)))
+      (is (false? (ls/create! stock -2 :validator pos?)))
+      (open-object fixture/client object-name -2 :validator neg?)
+      (is (= [1 true false] (cons @stock (map (get-validator stock) [1 -1])))))))
+
+(deftest a-validator-keeps-the-locale-with-which-it-was-set
+  (let [codes (fixture/call-in-turkish
+               #(fixture/create-atom [] :validator (fn [codes] (not-any? #{"\u0131"} (map (fn [^String code] (.toLowerCase code)) codes)))))]
+    (is (thrown? IllegalStateException (swap! codes conj "I")))
+    (is (= ["i"] (swap! codes (fn [_] (map (fn [^String code] (.toLowerCase code)) ["I"])))))))

@@ -12,9 +12,13 @@
 (def ^:private servers (first *command-line-args*))
 (def ^:private large-value (String. (char-array 100000 \x)))
 
+(def ^:private skip-report (promise))
+
 (Thread/setDefaultUncaughtExceptionHandler
  (reify Thread$UncaughtExceptionHandler
    (uncaughtException [_ _ error]
+     (when (re-find #"callback is too slow" (str (ex-message error)))
+       (deliver skip-report (:type (ex-data error))))
      (when-not (:type (ex-data error))
        (println "unexpected:" error)))))
 
@@ -72,7 +76,7 @@
       (add-watch busy key (fn [_ _ _ [index]] @release (when (= 1500 index) (deliver last-index index)))))
     (dotimes [_ 1500] (swap! busy update 0 inc))
     (deliver release true)
-    (println "last event:" @last-index)
+    (println "last event:" @last-index (deref skip-report 0 :unreported))
     (repeat-until-refused "watches:" #(add-watch (ls/atom client (str %) large-value) :key (fn [& _])))))
 
 (defn- overload-watched-values [client]

@@ -30,7 +30,7 @@ class ClientHeapTest {
               "decoded values: :lockstep/limit-exceeded",
               "consumed in order: true",
               "last table: 400003",
-              "last event: 1500",
+              "last event: 1500 :lockstep/watch-skipped",
               "watches: :lockstep/limit-exceeded",
               "grown values: #{:event :lockstep/limit-exceeded}",
               "used after closing: [0 0 0 0]");

@@ -140,6 +140,9 @@ class WatchTest {
     assertThat(endCongestion().equals(List.of(values[339]))).as("only the last value").isTrue();
     writeValues("next");
     assertThat(getEvents()).hasSize(2).endsWith("next");
+    assertThat(watcher.findMessages(ServerMessage.WatchEvent.class))
+        .filteredOn(ServerMessage.WatchEvent::isCatchUp)
+        .hasSize(1);
   }
 
   @Test

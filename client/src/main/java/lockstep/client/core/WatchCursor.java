@@ -57,12 +57,13 @@ final class WatchCursor extends ClientCommand implements Cancellable {
 
   /**
    * Continues from the state that a new subscription found. That has a new version even if nothing
-   * was written, so an equal value is not reported.
+   * was written, so an equal value is reported only as a skip.
    */
   void resume(long newVersion, byte[] newValue) {
     if (!hasStarted()) {
       version = 0;
     }
+    reportSkip(newVersion);
     if (Arrays.equals(value, newValue)) {
       version = Math.max(version, newVersion);
     } else {
@@ -87,6 +88,13 @@ final class WatchCursor extends ClientCommand implements Cancellable {
         oldValue == null
             ? () -> handler.handleStart(newVersion, newValue)
             : () -> handler.handleChange(newVersion, oldValue, newValue));
+  }
+
+  /** Reports that commits before {@code nextVersion} may have no event, if this watch lacks it. */
+  void reportSkip(long nextVersion) {
+    if (hasStarted() && nextVersion > version) {
+      commands.scheduler.callHandler(handler::handleSkip);
+    }
   }
 
   void reportSuspension(RequestFailure reason) {

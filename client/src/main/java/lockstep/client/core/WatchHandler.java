@@ -5,8 +5,13 @@ public interface WatchHandler {
   /** Called first: every commit after {@code version} will be reported. */
   void handleStart(long version, byte[] value);
 
-  /** One commit, or several if the watch fell too far behind or its session expired. */
+  /** One commit, or several after {@link #handleSkip}. */
   void handleChange(long version, byte[] oldValue, byte[] newValue);
+
+  /**
+   * Commits may have no event of their own: the watch fell too far behind, or its session expired.
+   */
+  default void handleSkip() {}
 
   /** The object's value has outgrown the client's memory. Changes resume once a value fits. */
   default void handleSuspension(RequestFailure reason) {}

@@ -116,7 +116,7 @@ final class WatchSubscriptions {
       unconfirmedDeletions.add(new WatchPosition(event.name(), event.version()));
     }
     if (subscription != null && subscription.value != null) {
-      subscription.handleEvent(event.version(), event.value());
+      subscription.handleEvent(event.version(), event.value(), event.isCatchUp());
       subscription.completeBarriers();
     }
   }
@@ -282,16 +282,23 @@ final class WatchSubscriptions {
       sendNextRequest();
     }
 
-    void handleEvent(long newVersion, byte @Nullable [] newValue) {
+    void handleEvent(long newVersion, byte @Nullable [] newValue, boolean isCatchUp) {
+      boolean isSkip = isCatchUp || isBehind();
       if (newValue == null) {
         // While events lag, a watch can start on an object that was created after the deletion.
         List<WatchCursor> endedWatches =
             confirmedWatches.stream().filter(watch -> watch.getVersion() < newVersion).toList();
         endedWatches.forEach(confirmedWatches::remove);
+        if (isSkip) {
+          endedWatches.forEach(watch -> watch.reportSkip(newVersion));
+        }
         endedWatches.forEach(WatchCursor::reportAbsent);
         needsUnwatch = subscribedVersion > newVersion;
         resubscribe();
       } else if (newVersion > version && tryAdvance(newVersion, newValue)) {
+        if (isSkip) {
+          confirmedWatches.forEach(watch -> watch.reportSkip(newVersion));
+        }
         confirmedWatches.forEach(watch -> watch.advance(newVersion, newValue));
       }
     }
@@ -314,7 +321,7 @@ final class WatchSubscriptions {
         needsUnwatch = true;
         lacksMemory = !tryAdvance(watching.version(), watching.value());
       } else if (result instanceof Result.Watching watching && value != null && isBehind()) {
-        handleEvent(watching.version(), watching.value());
+        handleEvent(watching.version(), watching.value(), /* isCatchUp= */ true);
       }
       for (WatchCursor watch :
           requestingWatches == null ? List.<WatchCursor>of() : requestingWatches) {
@@ -347,6 +354,7 @@ final class WatchSubscriptions {
       } else if (result instanceof Result.Failed failed && failed.kind() != FailureKind.NOT_FOUND) {
         watch.fail(RequestFailure.createLimitExceeded(failed.message()));
       } else {
+        watch.reportSkip(Long.MAX_VALUE);
         watch.reportAbsent();
       }
     }

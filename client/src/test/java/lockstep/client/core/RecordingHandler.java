@@ -76,6 +76,11 @@ final class RecordingHandler
   }
 
   @Override
+  public void handleSkip() {
+    events.add("skipped");
+  }
+
+  @Override
   public void handleSuspension(RequestFailure reason) {
     events.add("suspended");
   }

@@ -28,7 +28,8 @@ class WatchSubscriptionsTest {
   }
 
   private static ServerMessage createEvent(int version) {
-    return new ServerMessage.WatchEvent(0, SESSION_ID, NAME, version, new byte[] {(byte) version});
+    return new ServerMessage.WatchEvent(
+        0, SESSION_ID, NAME, version, new byte[] {(byte) version}, false);
   }
 
   private Cancellable startWatch() {
@@ -47,7 +48,9 @@ class WatchSubscriptionsTest {
     assertThat(follower.acceptAttach().watches())
         .containsExactly(new ClientMessage.WatchPosition(NAME, 2));
     follower.send(
-        createEvent(2), createEvent(3), new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, null));
+        createEvent(2),
+        createEvent(3),
+        new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, null, false));
     assertThat(handler.events).containsExactly("start 1", "1 to 2", "2 to 3", "absent");
   }
 
@@ -72,7 +75,7 @@ class WatchSubscriptionsTest {
     client.awaitWatchEvents(NAME, NO_TIMEOUT, handler);
     leader.drain();
     leader.reply(2, new Result.Failed(FailureKind.NOT_FOUND, "absent"));
-    leader.send(createEvent(2), new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, null));
+    leader.send(createEvent(2), new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, null, false));
     assertThat(handler.events).containsExactly("start 1", "1 to 2", "absent", new Result.Done());
   }
 
@@ -84,7 +87,7 @@ class WatchSubscriptionsTest {
     leader.drain();
     leader.reply(2, createWatching(3));
     assertThat(secondHandler.events).isEmpty();
-    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null));
+    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null, false));
     leader.drain();
     leader.reply(3, createWatching(5));
     leader.send(createEvent(6));
@@ -119,7 +122,7 @@ class WatchSubscriptionsTest {
     cluster.advanceMillis(1000);
     assertThat(leader.drainOperations()).containsExactly(new Operation.Watch(NAME));
     leader.reply(2, createWatching(9));
-    assertThat(handler.events).containsExactly("start 1", "1 to 9");
+    assertThat(handler.events).containsExactly("start 1", "skipped", "1 to 9");
   }
 
   @Test
@@ -129,7 +132,7 @@ class WatchSubscriptionsTest {
     assertThat(leader.acceptAttach(SESSION_ID + 1, 1).watches()).isEmpty();
     leader.send(
         new ServerMessage.Reply(0, SESSION_ID + 1, 1, CommitReceipt.NONE, createWatching(9)));
-    assertThat(handler.events).containsExactly("start 1", "1 to 9");
+    assertThat(handler.events).containsExactly("start 1", "skipped", "1 to 9");
   }
 
   @Test
@@ -145,11 +148,32 @@ class WatchSubscriptionsTest {
   @Test
   void confirmsADeletion() {
     startWatch();
-    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null));
+    leader.send(new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 2, null, false));
     cluster.advanceMillis(900);
     assertThat(leader.drain())
         .containsExactly(
             new ClientMessage.ConfirmEvents(0, List.of(new ClientMessage.WatchPosition(NAME, 2))));
+  }
+
+  @Test
+  void reportsEachSkipOfTheShard() {
+    startWatch();
+    leader.send(
+        new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 5, new byte[] {5}, true),
+        createEvent(8),
+        new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 20, null, true));
+    assertThat(handler.events)
+        .containsExactly("start 1", "skipped", "1 to 5", "5 to 8", "skipped", "absent");
+  }
+
+  @Test
+  void reportsASkipIfAnEqualValueHasAnotherVersionInTheNextSession() {
+    startWatch();
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach();
+    leader.drain();
+    leader.reply(1, new Result.Watching(9, new byte[] {1}));
+    assertThat(handler.events).containsExactly("start 1", "skipped");
   }
 
   private static byte[] createLargeValue(int version) {
@@ -172,8 +196,8 @@ class WatchSubscriptionsTest {
         () -> {
           leader.send(
               createEvent(2),
-              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, createLargeValue(3)),
-              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, createLargeValue(4)));
+              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 3, createLargeValue(3), false),
+              new ServerMessage.WatchEvent(0, SESSION_ID, NAME, 4, createLargeValue(4), false));
           cluster.advanceMillis(3000);
           assertThat(leader.drainOperations()).isEmpty();
         });
@@ -183,7 +207,7 @@ class WatchSubscriptionsTest {
     leader.reply(2, new Result.Watching(4, createLargeValue(4)));
     leader.send(createEvent(5));
     assertThat(handler.events)
-        .containsExactly("start 1", "1 to 2", "suspended", "2 to 4", "4 to 5");
+        .containsExactly("start 1", "1 to 2", "suspended", "skipped", "2 to 4", "4 to 5");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package lockstep.sandbox.guard;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The limit on the allocation of one run, and its share of the heap. Any thread can check them. */
@@ -9,17 +11,31 @@ final class AllocationLimits {
 
   private static final long MIN_SHARED_BYTES = 32 << 20;
 
-  /** G1HeapRegionSize in the server's JVM options. */
-  private static final long REGION_BYTES = 16 << 20;
+  /** The size of this JVM's G1 regions, or 0 with another collector. */
+  static final long REGION_BYTES = readRegionBytes();
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
   private AllocationLimits() {}
 
+  private static long readRegionBytes() {
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    try {
+      return options != null && Boolean.parseBoolean(options.getVMOption("UseG1GC").getValue())
+          ? Long.parseLong(options.getVMOption("G1HeapRegionSize").getValue())
+          : 0;
+    } catch (IllegalArgumentException jvmWithoutG1) {
+      return 0;
+    }
+  }
+
   /** Returns the heap that an array wastes. One of over half a region gets whole regions. */
-  static long computePaddingBytes(long arrayBytes) {
+  static long computePaddingBytes(long arrayBytes, long regionBytes) {
     long objectBytes = arrayBytes + ARRAY_HEADER_BYTES;
-    return objectBytes > REGION_BYTES / 2 ? Math.floorMod(-objectBytes, REGION_BYTES) : 0;
+    return regionBytes > 0 && objectBytes > regionBytes / 2
+        ? Math.floorMod(-objectBytes, regionBytes)
+        : 0;
   }
 
   /**

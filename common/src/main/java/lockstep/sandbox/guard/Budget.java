@@ -2,9 +2,22 @@ package lockstep.sandbox.guard;
 
 import java.util.function.LongSupplier;
 
-/** The resources that one metered run may use if its input is small. */
+/**
+ * The resources that one metered run may use if its input is small.
+ *
+ * @param regionBytes the unit in which the collector allocates large arrays, or 0
+ */
 public record Budget(
-    long maxSteps, long maxCpuMillis, long maxAllocatedBytes, LongSupplier stateBytes) {
+    long maxSteps,
+    long maxCpuMillis,
+    long maxAllocatedBytes,
+    LongSupplier stateBytes,
+    long regionBytes) {
+  /** For this JVM. */
+  public Budget(long maxSteps, long maxCpuMillis, long maxAllocatedBytes, LongSupplier stateBytes) {
+    this(maxSteps, maxCpuMillis, maxAllocatedBytes, stateBytes, AllocationLimits.REGION_BYTES);
+  }
+
   /** For a process that stores no replicas; otherwise {@code stateBytes} gives their size. */
   public Budget(long maxSteps, long maxCpuMillis, long maxAllocatedBytes) {
     this(maxSteps, maxCpuMillis, maxAllocatedBytes, () -> 0);
@@ -18,6 +31,7 @@ public record Budget(
         maxSteps,
         Math.min(maxCpuMillis, Integer.MAX_VALUE) * LOAD_TIME_FACTOR,
         maxAllocatedBytes,
-        stateBytes);
+        stateBytes,
+        regionBytes);
   }
 }

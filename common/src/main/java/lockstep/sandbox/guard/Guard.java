@@ -1,9 +1,9 @@
 package lockstep.sandbox.guard;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Locale;
 import lockstep.protocol.FailureKind;
-import org.jspecify.annotations.Nullable;
 
 /** The checks that {@link Instrumenter} inserts at steps, handlers and array allocations. */
 public final class Guard {
@@ -19,37 +19,48 @@ public final class Guard {
   @SuppressWarnings("ArrayRecordComponent")
   private record CountedMeters(Thread[] threads, Meter[] meters) {}
 
-  /** Null unless some run is long, so that a step usually costs one load and one branch. */
-  private static volatile @Nullable CountedMeters countedMeters;
+  /** The meters of the long runs, which find their own faster here than through a thread-local. */
+  private static volatile CountedMeters longRuns = new CountedMeters(new Thread[0], new Meter[0]);
+
+  /**
+   * All runs count their steps while this refers to null, so a step usually costs two loads and a
+   * branch. The watchdog clears it while a run is long, and otherwise replaces it. The garbage
+   * collector clears it too, so a run that fills the heap checks itself even if the watchdog gets
+   * no core.
+   */
+  private static volatile WeakReference<Object> countingSwitch = new WeakReference<>(null);
 
   private Guard() {}
 
-  static void setCountedMeters(Meter[] meters) {
+  static void setLongRuns(Meter[] meters) {
+    if (meters.length > 0 || longRuns.meters.length > 0) {
+      longRuns =
+          new CountedMeters(
+              Arrays.stream(meters).map(Meter::getThread).toArray(Thread[]::new), meters);
+    }
     if (meters.length > 0) {
-      Thread[] threads = Arrays.stream(meters).map(Meter::getThread).toArray(Thread[]::new);
-      countedMeters = new CountedMeters(threads, meters);
-    } else if (countedMeters != null) {
-      countedMeters = null;
+      countingSwitch.clear();
+    } else if (countingSwitch.refersTo(null)) {
+      countingSwitch = new WeakReference<>(new Object());
     }
   }
 
   /** Marks a function call or a loop iteration, at which a run can be aborted. */
   public static void step() {
-    CountedMeters counted = countedMeters;
-    if (counted != null) {
-      countStep(counted);
+    if (countingSwitch.get() == null) {
+      findMeter().countStep();
     }
   }
 
-  private static void countStep(CountedMeters counted) {
+  private static Meter findMeter() {
+    CountedMeters counted = longRuns;
     Thread current = Thread.currentThread();
-    Thread[] threads = counted.threads;
-    for (int index = 0; index < threads.length; index++) {
-      if (threads[index] == current) {
-        counted.meters[index].countStep();
-        return;
+    for (int index = 0; index < counted.threads.length; index++) {
+      if (counted.threads[index] == current) {
+        return counted.meters[index];
       }
     }
+    return Meter.getCurrent();
   }
 
   /** Runs first in each {@code catch} and {@code finally} of shipped code; an abort skips them. */

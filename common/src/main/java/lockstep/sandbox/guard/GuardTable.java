@@ -62,7 +62,8 @@ public final class GuardTable {
             NumberGuards.class,
             SharedDataGuards.class,
             StringGuards.class,
-            VarGuards.class)) {
+            VarGuards.class,
+            ZoneReplacements.class)) {
       for (Method guard : guards.getMethods()) {
         addPrecheck(guard);
       }
@@ -79,10 +80,12 @@ public final class GuardTable {
     }
     for (Class<?> replacements :
         List.of(
+            LocaleReplacements.class,
             RepeatableIdentity.class,
             RepeatableRandom.class,
             RepeatableTime.class,
-            StringGuards.class)) {
+            StringGuards.class,
+            ZoneReplacements.class)) {
       for (Method method : replacements.getMethods()) {
         Replacement replacement = method.getAnnotation(Replacement.class);
         if (replacement != null) {
@@ -146,6 +149,32 @@ public final class GuardTable {
       }
     }
     return checks;
+  }
+
+  /**
+   * Returns the checks of a string concatenation or of the implicit {@code toString} of a record.
+   */
+  static List<Check> findPrintingChecks(String bootstrapOwner, String name, Type[] operands) {
+    if (bootstrapOwner.equals("java/lang/runtime/ObjectMethods") && name.equals("toString")) {
+      return List.of(new Check(findZoneGuard("checkPrintedRecord", Record.class), 0));
+    }
+    List<Check> checks = new ArrayList<>();
+    for (int index = 0; index < operands.length; index++) {
+      if (bootstrapOwner.equals("java/lang/invoke/StringConcatFactory")
+          && operands[index].getSort() == Type.OBJECT
+          && !operands[index].equals(Type.getType(String.class))) {
+        checks.add(new Check(findZoneGuard("checkPrinted", Object.class), index));
+      }
+    }
+    return checks;
+  }
+
+  private static Method findZoneGuard(String name, Class<?> parameterType) {
+    try {
+      return ZoneReplacements.class.getMethod(name, parameterType);
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("ZoneReplacements lacks the guard " + name, e);
+    }
   }
 
   /** Returns the static method to call instead, as {@link Replacement} describes, or null. */

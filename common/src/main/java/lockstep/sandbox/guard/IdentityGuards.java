@@ -111,7 +111,7 @@ public final class IdentityGuards {
   }
 
   /** Searches the JDK's containers. Those of Clojure and of shipped code are instrumented. */
-  private static boolean reachesObject(@Nullable Object value, Predicate<Object> predicate) {
+  static boolean reachesObject(@Nullable Object value, Predicate<Object> predicate) {
     if (value == null || value instanceof String || value instanceof Number) {
       return false;
     } else if (value.getClass().getClassLoader() != null) {

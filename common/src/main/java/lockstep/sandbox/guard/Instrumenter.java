@@ -153,6 +153,14 @@ public final class Instrumenter extends ClassVisitor {
       } else if (instruction instanceof MethodInsnNode call) {
         hasVirtualCall |= opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE;
         guardCall(method, call, firstFreeLocal);
+      } else if (instruction instanceof InvokeDynamicInsnNode call) {
+        Type[] operands = Type.getArgumentTypes(call.desc);
+        insertChecks(
+            method,
+            call,
+            GuardTable.findPrintingChecks(call.bsm.getOwner(), call.name, operands),
+            operands,
+            firstFreeLocal);
       } else if (opcode == Opcodes.NEWARRAY || opcode == Opcodes.ANEWARRAY) {
         guardArrayAllocation(code, instruction);
       } else if (isShipped && (opcode == Opcodes.MONITORENTER || opcode == Opcodes.MONITOREXIT)) {
@@ -264,11 +272,12 @@ public final class Instrumenter extends ClassVisitor {
     }
     if (GuardTable.hasGuards(call.owner) && !isTransactionTiming(call)) {
       Type[] operands = getOperands(call);
-      List<GuardTable.Check> checks = GuardTable.findChecks(call.owner, call.name, operands);
-      if (!checks.isEmpty()) {
-        method.instructions.insertBefore(
-            call, createChecks(method, checks, operands, firstFreeLocal));
-      }
+      insertChecks(
+          method,
+          call,
+          GuardTable.findChecks(call.owner, call.name, operands),
+          operands,
+          firstFreeLocal);
       Method replacement = GuardTable.findReplacement(call.owner, call.name, operands);
       if (replacement != null) {
         replaceCall(method, call, replacement, operands);
@@ -337,8 +346,15 @@ public final class Instrumenter extends ClassVisitor {
   }
 
   /** Moves the operands to unused locals, passes them to each check, and loads them again. */
-  private static InsnList createChecks(
-      MethodNode method, List<GuardTable.Check> checks, Type[] operands, int firstFreeLocal) {
+  private static void insertChecks(
+      MethodNode method,
+      AbstractInsnNode call,
+      List<GuardTable.Check> checks,
+      Type[] operands,
+      int firstFreeLocal) {
+    if (checks.isEmpty()) {
+      return;
+    }
     int[] locals = new int[operands.length + 1];
     locals[0] = firstFreeLocal;
     InsnList code = new InsnList();
@@ -361,7 +377,7 @@ public final class Instrumenter extends ClassVisitor {
     for (int index = 0; index < operands.length; index++) {
       code.add(new VarInsnNode(operands[index].getOpcode(Opcodes.ILOAD), locals[index]));
     }
-    return code;
+    method.instructions.insertBefore(call, code);
   }
 
   /** Returns the receiver, unless the method is static or a constructor, and the arguments. */

@@ -1,5 +1,6 @@
 package lockstep.sandbox.guard;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import lockstep.protocol.FailureKind;
@@ -7,9 +8,10 @@ import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resource account of one thread. A run's steps and CPU time are measured only after {@link
- * Watchdog} has seen it twice, which a typical call never lets happen. The run also checks its own
- * allocation, because it can fill the heap between two samples.
+ * The resource account of one thread. A run's steps are counted only while {@link Guard} is
+ * counting, and its CPU time only after {@link Watchdog} has seen it, which a typical call never
+ * lets happen. The run also checks its own allocation, because it can fill the heap between two
+ * samples.
  */
 public final class Meter {
   private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::register);
@@ -48,6 +50,9 @@ public final class Meter {
   private long nextSampleStep;
   private int sampleIntervalSteps;
 
+  /** Refers to null once a garbage collection has followed the last sample. */
+  private WeakReference<Object> collectionMarker = new WeakReference<>(null);
+
   private @Nullable SandboxError violation;
   private volatile Overrun overrun = new Overrun(0, "", false);
 
@@ -69,6 +74,11 @@ public final class Meter {
 
   public static Meter getCurrent() {
     return CURRENT.get();
+  }
+
+  /** Returns false on a virtual thread, which must not start a run. */
+  public static boolean canMeasureCurrentThread() {
+    return Watchdog.THREADS.getCurrentThreadAllocatedBytes() >= 0;
   }
 
   public void startRun(Budget runBudget) {
@@ -217,16 +227,22 @@ public final class Meter {
   }
 
   void countStep() {
+    if (!isRunning()) {
+      return;
+    }
     if (++stepCount > stepLimit || overrun.runNumber() == runNumber.getPlain()) {
       abortIfOverLimit();
     }
-    if (stepCount >= nextSampleStep && isRunning()) {
+    if (stepCount >= nextSampleStep || collectionMarker.get() == null) {
       sampleAllocation();
     }
   }
 
-  /** Samples more often while steps allocate much. */
+  /** Samples after each garbage collection, and more often while steps allocate much. */
   private void sampleAllocation() {
+    if (collectionMarker.get() == null) {
+      collectionMarker = new WeakReference<>(new Object());
+    }
     boolean isCheckDue =
         measureAllocatedBytes() - checkedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES;
     sampleIntervalSteps =
@@ -242,7 +258,8 @@ public final class Meter {
     long bytes = arrayCount * bytesPerArray;
     announcedBytes += bytes;
     if (announcedBytes >= AllocationLimits.CHECK_INTERVAL_BYTES && isRunning()) {
-      paddingBytes += arrayCount * AllocationLimits.computePaddingBytes(bytesPerArray);
+      paddingBytes +=
+          arrayCount * AllocationLimits.computePaddingBytes(bytesPerArray, budget.regionBytes());
       checkAllocation(bytes);
     }
   }
@@ -270,7 +287,7 @@ public final class Meter {
     stepLimit = scaleLimit(budget.maxSteps());
     Overrun found = overrun;
     boolean hasOverrun = found.runNumber() == runNumber.getPlain();
-    if (!isRunning() || (stepCount <= stepLimit && !hasOverrun)) {
+    if (stepCount <= stepLimit && !hasOverrun) {
       return;
     }
     if (violation == null) {

@@ -1,5 +1,6 @@
 package lockstep.sandbox.guard;
 
+import java.util.Date;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,8 @@ public final class RepeatableIdentity {
   public static String formatObject(Object object) {
     if (object instanceof String text) {
       return text;
+    } else if (object instanceof Date date && object.getClass().getName().startsWith("java.")) {
+      return ZoneReplacements.formatDate(date);
     }
     if (INHERITS_TO_STRING.get(object.getClass())) {
       return object.getClass().getName() + "@" + Integer.toHexString(getHash(object));
@@ -100,6 +103,7 @@ public final class RepeatableIdentity {
     String text = object.toString();
     if (isInJdk(object)) {
       IdentityGuards.checkPrinted(object);
+      ZoneReplacements.checkPrinted(object);
     }
     return text;
   }

@@ -55,7 +55,7 @@ public final class RepeatableTime {
 
   @Replacement(owners = CLOCK, method = "systemDefaultZone")
   public static Clock createDefaultClock() {
-    return createClock(ZoneId.systemDefault());
+    return createClock(ZoneReplacements.getZone());
   }
 
   @Replacement(owners = CLOCK, method = "tickMillis")

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import lockstep.protocol.CallSeeds;
+import lockstep.protocol.CallerLocale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class RunEnvironment {
   private @Nullable IdentityHashMap<Object, Object> storedVersions;
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
+  private @Nullable CallerLocale locale;
 
   /** A predicate for each bundle of the run that has mutable constants. */
   private final List<Predicate<Object>> sharedData = new ArrayList<>();
@@ -59,9 +61,22 @@ public final class RunEnvironment {
     unrepeatableOperation = null;
     storedVersions = null;
     localVars = null;
+    locale = null;
     sharedData.clear();
     sharedAccessOrderedMaps.clear();
     setClientSeed(null);
+  }
+
+  /** Returns the defaults of the running code, or null if it uses those of this process. */
+  public @Nullable CallerLocale getLocale() {
+    return locale;
+  }
+
+  /** Sets the result of {@link #getLocale}, and returns the previous one. */
+  public @Nullable CallerLocale replaceLocale(@Nullable CallerLocale newLocale) {
+    CallerLocale previous = locale;
+    locale = newLocale;
+    return previous;
   }
 
   /** Uses a seed that travels in the call, and so holds on every server and in each submission. */

@@ -125,7 +125,7 @@ final class Watchdog {
       hasRun |= observation.runNumber != previousRunNumber;
     }
     longRuns.forEach(Observation::checkLimits);
-    Guard.setCountedMeters(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
+    Guard.setLongRuns(longRuns.stream().map(run -> run.meter).toArray(Meter[]::new));
     return hasRun || !longRuns.isEmpty();
   }
 

@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Associates values with objects for their lifetime. Calls no method of a key. Thread-safe. */
-final class WeakIdentityMap<V> {
+public final class WeakIdentityMap<V> {
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collectedKeys = new ReferenceQueue<>();
 
-  V computeIfAbsent(Object object, Supplier<V> valueSupplier) {
+  public V computeIfAbsent(Object object, Supplier<V> valueSupplier) {
     V value = entries.get(new Key(object, null));
     if (value != null) {
       return value;

@@ -85,6 +85,7 @@ public final class IsolatedComparator implements ComparisonEvaluator {
     ValueCodec codec = linkage.elementBundle().getValueCodec();
     try {
       Meter.getCurrent().addInputBytes((elements == null ? call.payload() : elements).length);
+      Meter.getCurrent().getEnvironment().replaceLocale(linkage.elementBundle().getLocale());
       DecodedCall decoded = linkage.elementBundle().decodeCall(call.payload());
       Var.pushThreadBindings(
           Objects.requireNonNullElse(decoded.bindings(), PersistentArrayMap.EMPTY));

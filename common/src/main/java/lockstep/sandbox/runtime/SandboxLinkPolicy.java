@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.function.Predicate;
 import lockstep.function.LinkPolicy;
 import lockstep.function.verifier.VerificationException;
+import lockstep.protocol.CallerLocale;
 import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.RepeatableTime;
 import lockstep.sandbox.guard.RunEnvironment;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the built-in code that a bundle names to the isolated copy of it. */
 abstract class SandboxLinkPolicy implements LinkPolicy {
@@ -39,6 +41,11 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   @Override
   public Clock createSystemClock(ZoneId zone) {
     return RepeatableTime.createClock(zone);
+  }
+
+  @Override
+  public @Nullable CallerLocale replaceLocale(@Nullable CallerLocale locale) {
+    return RunEnvironment.getCurrent().replaceLocale(locale);
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
+import lockstep.handle.ErrorType;
+import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
 
 /**
@@ -33,7 +35,14 @@ public final class ClientMain {
   }
 
   public static void main(String[] arguments) throws Exception {
-    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          // The watch checker decides whether a scenario allows a skip.
+          if (!(failure instanceof LockstepException error
+              && error.getType() == ErrorType.WATCH_SKIPPED)) {
+            haltProcess(failure);
+          }
+        });
     ClientMain main = new ClientMain(new FileOutputStream(arguments[0], true));
     // Loads the Clojure API while the parent does other work.
     MethodHandles.lookup().ensureInitialized(RecordingClient.class);

@@ -25,6 +25,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.memory.SerialExecutor;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.CallerLocale;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
@@ -56,6 +57,7 @@ public final class IsolatedEvaluator implements Evaluator {
 
   private final BundleLinker linker;
   private final BundleCache cache;
+  private final BundleReloads reloads = new BundleReloads();
   private final LinkedBundle emptyBundle;
   private final DecodedValueCache valueCache;
   private final StalledCalls stalledCalls;
@@ -145,6 +147,16 @@ public final class IsolatedEvaluator implements Evaluator {
 
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
+    Evaluation evaluation = runCall(call, input);
+    return evaluation instanceof Evaluation.NeedsBundle needs
+            && !reloads.tryCountLoad(call, needs.id())
+        ? createFailure(
+            FailureKind.LIMIT_EXCEEDED,
+            "The code of the function and of its objects' validators does not stay loaded, because other calls fill the code pool. Refer to less data in them, or give the servers a larger heap.")
+        : evaluation;
+  }
+
+  private Evaluation runCall(Call call, TransactionInput input) {
     if (stalledCalls.isRefused(call)) {
       return createFailure(
           FailureKind.LIMIT_EXCEEDED,
@@ -171,6 +183,7 @@ public final class IsolatedEvaluator implements Evaluator {
     meter.setStallListener(run);
     meter.startRun(callBudget, input.getTimeoutMillis());
     meter.getEnvironment().reset(call.payload());
+    meter.getEnvironment().replaceLocale(run.ownBundle.getLocale());
     try {
       evaluation = TransactionRunner.run(call, input, run);
     } catch (Throwable e) {
@@ -316,6 +329,11 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public StoredBindings getStoredBindings(@Nullable Call validator) {
       return (validator == null ? ownBundle : findBundle(validator.bundleId())).getStoredBindings();
+    }
+
+    @Override
+    public @Nullable CallerLocale findLocale(Call validator) {
+      return findBundle(validator.bundleId()).getLocale();
     }
 
     @Override

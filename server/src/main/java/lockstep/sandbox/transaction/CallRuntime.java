@@ -5,6 +5,7 @@ import java.util.List;
 import lockstep.function.DecodedCall;
 import lockstep.function.StoredBindings;
 import lockstep.protocol.Call;
+import lockstep.protocol.CallerLocale;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.value.CodedValue;
@@ -24,6 +25,9 @@ public interface CallRuntime {
 
   /** Returns those of the bundle of {@code validator}, or of the call's bundle if that is null. */
   StoredBindings getStoredBindings(@Nullable Call validator);
+
+  /** Returns the defaults with which {@code validator} was set, or null if it has none. */
+  @Nullable CallerLocale findLocale(Call validator);
 
   /** Returns {@code exception}, which {@code validator} threw, as the call's bundle sees it. */
   Throwable convertException(Throwable exception, Call validator);

@@ -11,10 +11,12 @@ import lockstep.function.DecodedCall;
 import lockstep.function.StoredBindings;
 import lockstep.handle.Validator;
 import lockstep.protocol.Call;
+import lockstep.protocol.CallerLocale;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -155,10 +157,23 @@ final class ObjectState {
       }
     }
     Object convertedCandidate = runtime.convertValue(candidate, stored, decodedValidator);
+    RunEnvironment environment = RunEnvironment.getCurrent();
+    CallerLocale callerLocale = environment.getLocale();
+    CallerLocale validatorLocale = runtime.findLocale(stored);
+    if (validatorLocale != null && !validatorLocale.equals(callerLocale)) {
+      if (callerLocale != null) {
+        // Encoding realizes the lazy sequences of the candidate, which must see the caller's
+        // locale.
+        runtime.encodeValue(candidate);
+      }
+      environment.replaceLocale(validatorLocale);
+    }
     try {
       return invokeWithValidatorBindings(convertedCandidate);
     } catch (Throwable thrown) {
       throw Util.sneakyThrow(runtime.convertException(thrown, stored));
+    } finally {
+      environment.replaceLocale(callerLocale);
     }
   }
 

@@ -237,10 +237,7 @@ final class Transaction {
         return create(state, target, arguments);
       }
       case DELETE -> state.replaceObject(null, null);
-      case SET_VALIDATOR -> {
-        ObjectState.validate(arguments[0], state.getValue());
-        state.setValidator(arguments[0]);
-      }
+      case SET_VALIDATOR -> installValidator(state, arguments[0]);
       case CALL_VALIDATOR -> {
         return state.callValidator(arguments[0]);
       }
@@ -330,6 +327,10 @@ final class Transaction {
   private static boolean create(
       ObjectState state, ReferenceHandle<?> target, @Nullable Object[] arguments) {
     if (state.getKind() == target.getKind()) {
+      // A validator that differs stays, because two versions of an application run during a deploy.
+      if (arguments[1] != null && !state.hasValidator()) {
+        installValidator(state, arguments[1]);
+      }
       return false;
     }
     if (state.getKind() != null) {
@@ -348,6 +349,11 @@ final class Transaction {
     state.setMetadata(metadata);
     state.setTtl(ttl);
     return true;
+  }
+
+  private static void installValidator(ObjectState state, @Nullable Object validator) {
+    ObjectState.validate(validator, state.getValue());
+    state.setValidator(validator);
   }
 
   private static TimeToLive parseTtl(@Nullable Object millis) {

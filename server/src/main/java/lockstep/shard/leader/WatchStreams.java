@@ -123,7 +123,7 @@ final class WatchStreams implements WatchTable.Listener {
         continue;
       }
       if (canSend(session) && !backlogs.containsKey(session)) {
-        sendEvent(session, event);
+        sendEvent(session, event, /* isCatchUp= */ false);
       } else {
         WatchBacklog backlog = getBacklog(session);
         backlog.addEvent(event);
@@ -248,7 +248,7 @@ final class WatchStreams implements WatchTable.Listener {
       Long version = session.watchVersions.get(event.name());
       // Any other event belongs to a watch that has ended or has skipped it.
       if (version != null && version == event.previousVersion()) {
-        sendEvent(session, event);
+        sendEvent(session, event, /* isCatchUp= */ false);
       }
     }
     return backlog.isEmpty();
@@ -265,11 +265,12 @@ final class WatchStreams implements WatchTable.Listener {
     if (version != null && log.state.watches.isBehind(session.getId(), name, version)) {
       sendEvent(
           session,
-          log.state.watches.createCatchUpEvent(session.getId(), name, version, log.state.objects));
+          log.state.watches.createCatchUpEvent(session.getId(), name, version, log.state.objects),
+          /* isCatchUp= */ true);
     }
   }
 
-  private void sendEvent(LeaderSession session, WatchTable.Event event) {
+  private void sendEvent(LeaderSession session, WatchTable.Event event, boolean isCatchUp) {
     if (event.value() == null) {
       session.watchVersions.remove(event.name());
     } else {
@@ -278,6 +279,11 @@ final class WatchStreams implements WatchTable.Listener {
     gateway.sendMessage(
         session,
         new ServerMessage.WatchEvent(
-            log.state.shard, session.getId(), event.name(), event.version(), event.value()));
+            log.state.shard,
+            session.getId(),
+            event.name(),
+            event.version(),
+            event.value(),
+            isCatchUp));
   }
 }

@@ -1,4 +1,4 @@
-package lockstep.sandbox;
+package lockstep.sandbox.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,19 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import lockstep.sandbox.guard.Budget;
-import lockstep.sandbox.guard.CollectionGuards;
-import lockstep.sandbox.guard.Guard;
-import lockstep.sandbox.guard.Meter;
-import lockstep.sandbox.guard.SandboxError;
-import lockstep.sandbox.guard.StallListener;
-import lockstep.sandbox.guard.StringGuards;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs that allocate while the watchdog's thread does not run, as on a busy machine. */
 class AllocationLimitsTest {
@@ -27,7 +19,12 @@ class AllocationLimitsTest {
 
   /** The state fills the heap, so that runs share 32 MiB. */
   private static final Budget BUDGET =
-      new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Runtime.getRuntime()::maxMemory);
+      new Budget(
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Runtime.getRuntime()::maxMemory,
+          16 * MIB);
 
   private final Meter meter = Meter.getCurrent();
   private final ExecutorService otherThread = Executors.newSingleThreadExecutor();
@@ -154,13 +151,24 @@ class AllocationLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a call that allocates only inside JDK methods or in small objects can fill the heap before the watchdog has sampled it twice",
-      withExceptions = AssertionError.class)
   void newRunChecksItsAllocationAtItsSteps() throws Exception {
     blockWatchdog();
     meter.startRun(BUDGET);
     assertThat(countAllocationsUntilAbort(this::allocateUnguardedArray)).isBetween(3, 4);
+  }
+
+  @Test
+  void runChecksItsAllocationAfterEachCollectionAlthoughNoRunIsLong() throws Exception {
+    blockWatchdog();
+    Guard.setLongRuns(new Meter[0]);
+    meter.startRun(BUDGET);
+    System.gc();
+    // These steps allocate nothing, so the next sample is hundreds of steps away.
+    for (int step = 0; step < 1100; step++) {
+      Guard.step();
+    }
+    lastArray = new byte[40 * MIB];
+    System.gc();
+    assertThat(countAllocationsUntilAbort(Guard::step)).isZero();
   }
 }
