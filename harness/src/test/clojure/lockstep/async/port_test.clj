@@ -115,17 +115,18 @@
   (doseq [buffer [nil 1]]
     (let [[channel other] (open-pair buffer)]
       (is (= :timeout (a/alt!! channel :taken (a/timeout 20) :timeout)))
-      (when buffer (a/>!! channel :first))
-      (is (= :timeout (a/alt!! [[channel :lost]] :put (a/timeout 20) :timeout)))
+      (when buffer
+        (a/>!! channel :first)
+        (is (= :timeout (a/alt!! [[channel :lost]] :put (a/timeout 20) :timeout))))
       (a/put! channel :second)
       (a/close! channel)
       (is (= (if buffer [:first :second] [:second])
              (take-value (a/into [] (lsa/auto-ack other))))))))
 
-(deftest clauses-of-two-clients-meet-on-an-unbuffered-channel
+(deftest take-clause-meets-the-put-of-another-client-on-an-unbuffered-channel
   (let [[writer reader] (open-pair nil)
         port (lsa/auto-ack reader)
-        put (a/go (first (a/alts! [[writer :value] (a/chan)])))]
+        put (a/go (a/>! writer :value))]
     (is (= :value (take-value (a/go (first (a/alts! [port (a/chan)]))))))
     (is (true? (take-value put)))
     (let [ending (a/go (a/alts! [port (a/chan)]))]

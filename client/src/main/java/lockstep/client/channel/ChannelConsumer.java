@@ -38,6 +38,7 @@ public final class ChannelConsumer implements Closeable {
   private final RemoteChannel<?> channel;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
+  private final ClientMemoryBudget.Share memory;
   private final HandlerPool executor;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
@@ -50,6 +51,9 @@ public final class ChannelConsumer implements Closeable {
 
   /** The handlers that have started a thread or a stage that has called close. */
   private final Set<HandlerRun> closingRuns = new LinkedHashSet<>();
+
+  /** The option, limited by the size of the last value; 0 before the first. */
+  private int prefetchCount;
 
   private int runningCount;
   private int overdueCount;
@@ -66,6 +70,7 @@ public final class ChannelConsumer implements Closeable {
     this.channel = channel;
     this.processor = processor;
     this.options = options;
+    this.memory = channel.getDeliveryBudget();
     this.executor = new HandlerPool(options.threadFactory());
   }
 
@@ -158,7 +163,7 @@ public final class ChannelConsumer implements Closeable {
         startAttempt(taken);
       }
     }
-    int capacity = concurrency <= 0 ? 0 : concurrency + options.prefetch();
+    int capacity = concurrency <= 0 ? 0 : concurrency + prefetchCount;
     int expectedTakeCount = capacity - prefetched.size() - runningCount;
     // Each refill is a logged request, so it waits until half of the demand has been used. A small
     // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
@@ -248,6 +253,8 @@ public final class ChannelConsumer implements Closeable {
     if (outcome instanceof TakeOutcome.Taken taken) {
       chargeBudget(taken, 1);
       prefetched.add(taken);
+      prefetchCount =
+          (int) Math.min(options.prefetch(), memory.countPrefetchItems(taken.countPayloadBytes()));
     } else if (outcome instanceof TakeOutcome.Drained) {
       isDrained = true;
     } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
@@ -264,7 +271,7 @@ public final class ChannelConsumer implements Closeable {
   /** Counts a value until its handler starts, after which {@link HeldDeliveries} does. */
   private void chargeBudget(TakeOutcome.Taken taken, int sign) {
     long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + (long) taken.countPayloadBytes();
-    channel.channels.core.getBudget().deliveries.addUsage(sign * byteCount);
+    memory.addUsage(sign * byteCount);
   }
 
   /** Keeps a take's share of the capacity unused for one second. */

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.Selection;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.UncaughtErrors;
@@ -37,7 +39,7 @@ public final class ChannelPort {
         outcome ->
             channels.executeInOrder(
                 channel.getName(),
-                channels.core.getBudget().deliveries,
+                channel.getDeliveryBudget(),
                 outcome.countPayloadBytes(),
                 () -> finishTake(channel, outcome, callback, () -> startTake(channel, callback))));
   }
@@ -126,7 +128,7 @@ public final class ChannelPort {
     Channels channels = channel.channels;
     channels.executeInOrder(
         channel.getName(),
-        channels.core.getBudget().puts,
+        channels.core.getBudget().puts.forHolder(channel.getName()),
         0,
         () -> PortCallback.deliver(callback, outcome));
   }
@@ -160,22 +162,17 @@ public final class ChannelPort {
   public static boolean startTakeClause(
       RemoteChannel<?> channel, Selection selection, PortCallback callback, Runnable restart) {
     Channels channels = channel.channels;
+    ClientMemoryBudget.Share memory = channel.getDeliveryBudget();
+    Consumer<TakeOutcome> receiver =
+        outcome -> {
+          Runnable task = () -> finishTake(channel, outcome, callback, restart);
+          selection.getExecutor().execute(memory.chargeUntilRun(outcome.countPayloadBytes(), task));
+        };
     return channels.core.startTakeClause(
         selection,
         channel.getName(),
         channels.runtime.getTimeoutNanos(),
-        TakeOutcome.createHandler(
-            outcome ->
-                selection
-                    .getExecutor()
-                    .execute(
-                        channels
-                            .core
-                            .getBudget()
-                            .deliveries
-                            .chargeUntilRun(
-                                outcome.countPayloadBytes(),
-                                () -> finishTake(channel, outcome, callback, restart)))));
+        TakeOutcome.createHandler(receiver));
   }
 
   /** Like {@link #startTakeClause}, for a put. */
@@ -183,8 +180,8 @@ public final class ChannelPort {
       RemoteChannel<?> channel, Selection selection, Object value, PortCallback callback) {
     Channels channels = channel.channels;
     ChannelWriter.ReservedPut put = channel.writer.prepareReservedPut(value);
-    selection.addEndAction(
-        channels.core.getBudget().puts.chargeUntilRun(put.byteCount(), () -> {}));
+    ClientMemoryBudget.Share memory = channels.core.getBudget().puts.forHolder(channel.getName());
+    selection.addEndAction(memory.chargeUntilRun(put.byteCount(), () -> {}));
     Executor executor = selection.getExecutor();
     ChannelWriter.PutListener listener =
         result -> executor.execute(() -> PortCallback.deliver(callback, result));

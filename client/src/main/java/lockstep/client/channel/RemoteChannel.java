@@ -246,9 +246,14 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Throws if the client is closed, or has no memory for a further take. */
   void requireTakeAdmission() {
     channels.requireOpen(this::describeTake);
-    ClientMemoryBudget budget = channels.core.getBudget();
-    ClientRuntime.throwIfRefused(budget.requests.findRefusal(), this::describeTake);
-    ClientRuntime.throwIfRefused(budget.deliveries.findRefusal(), this::describeTake);
+    ClientRuntime.throwIfRefused(
+        channels.core.getBudget().requests.forHolder(name).findRefusal(), this::describeTake);
+    ClientRuntime.throwIfRefused(getDeliveryBudget().findRefusal(), this::describeTake);
+  }
+
+  /** Returns what the values that were taken from this channel are charged to. */
+  public ClientMemoryBudget.Share getDeliveryBudget() {
+    return channels.core.getBudget().deliveries.forHolder(name);
   }
 
   private String describeTake() {

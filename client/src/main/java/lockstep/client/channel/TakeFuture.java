@@ -23,9 +23,7 @@ public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
   private volatile Runnable timeoutAction = () -> {};
 
   private TakeFuture(RemoteChannel<T> channel) {
-    super(
-        channel.channels.runtime.getCallbackExecutor(),
-        channel.channels.core.getBudget().deliveries);
+    super(channel.channels.runtime.getCallbackExecutor(), channel.getDeliveryBudget());
     this.channel = channel;
     take = channel.startTake(outcome::complete);
   }

@@ -1,6 +1,8 @@
 package lockstep.client.core;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,10 @@ public final class ClientMemoryBudget {
   /** The estimated heap use of an operation or an event, apart from its payload. */
   public static final int OVERHEAD_BYTES = 256;
 
-  /** The shares add up to a third of the heap; a large array can take twice its size in G1. */
+  /**
+   * The shares add up to a third of the heap, and their reserves to a sixth; a large array can take
+   * twice its size in G1.
+   */
   private static final int SHARES_PER_HEAP = 12;
 
   public final Share puts;
@@ -45,13 +50,31 @@ public final class ClientMemoryBudget {
         new Share(heapBytes, SHARES_PER_HEAP / 2, "watched values", "remove some watches");
   }
 
-  /** One kind of use. Work is admitted while the share is not full, whatever its size. */
+  /**
+   * One kind of use, or its view for one <i>holder</i>: the channel or the object that the work is
+   * for. Work is admitted while the share is not full, whatever its size. A full share has a
+   * reserve of half its size for the holders that use little, so that one holder cannot starve the
+   * others.
+   */
   public static final class Share {
-    private final AtomicLong usedBytes = new AtomicLong();
+    /** Holders are counted by hash, which needs no allocation and no cleanup. */
+    private static final int HOLDER_COUNTER_COUNT = 4096;
+
+    /** A holder may use this fraction of the reserve that is left. */
+    private static final int RESERVE_DIVISOR = 8;
+
+    private static final int NO_HOLDER = -1;
+
+    private final AtomicLong usedBytes;
+    private final AtomicLongArray holderBytes;
+    private final int holderIndex;
     private final long limitBytes;
     private final RequestFailure refusal;
 
     private Share(long heapBytes, int divisor, String content, String remedy) {
+      this.usedBytes = new AtomicLong();
+      this.holderBytes = new AtomicLongArray(HOLDER_COUNTER_COUNT);
+      this.holderIndex = NO_HOLDER;
       this.limitBytes = heapBytes / divisor;
       this.refusal =
           RequestFailure.createLimitExceeded(
@@ -59,9 +82,30 @@ public final class ClientMemoryBudget {
                   .formatted(content, limitBytes >> 10, divisor, remedy));
     }
 
+    private Share(Share whole, int holderIndex) {
+      this.usedBytes = whole.usedBytes;
+      this.holderBytes = whole.holderBytes;
+      this.holderIndex = holderIndex;
+      this.limitBytes = whole.limitBytes;
+      this.refusal = whole.refusal;
+    }
+
+    /** Returns the view that charges and admits the work of {@code holder}. */
+    public Share forHolder(ObjectName holder) {
+      return new Share(this, Math.floorMod(holder.hashCode(), HOLDER_COUNTER_COUNT));
+    }
+
     /** Adds {@code byteCount}, which is negative to release memory. */
     public void addUsage(long byteCount) {
       usedBytes.addAndGet(byteCount);
+      addHolderUsage(byteCount);
+    }
+
+    /** For a caller that changes the total later, in a batch. */
+    public void addHolderUsage(long byteCount) {
+      if (holderIndex != NO_HOLDER) {
+        holderBytes.addAndGet(holderIndex, byteCount);
+      }
     }
 
     /** Charges an item with {@code payloadBytes}; the result releases it and runs {@code task}. */
@@ -78,14 +122,28 @@ public final class ClientMemoryBudget {
       return usedBytes.get();
     }
 
+    private long countFreeBytes(long maxBytes) {
+      long freeBytes = maxBytes - usedBytes.get();
+      if (holderIndex == NO_HOLDER || freeBytes >= limitBytes / RESERVE_DIVISOR) {
+        return freeBytes;
+      }
+      long reserveBytes = (freeBytes + limitBytes / 2) / RESERVE_DIVISOR;
+      return Math.max(freeBytes, reserveBytes - holderBytes.get(holderIndex));
+    }
+
     /** Returns how many items with a payload of {@code payloadBytes} it takes to fill the share. */
     long countFreeItems(int payloadBytes) {
       long itemBytes = OVERHEAD_BYTES + (long) payloadBytes;
-      return Math.max(0, limitBytes - usedBytes.get() + itemBytes - 1) / itemBytes;
+      return Math.max(0, countFreeBytes(limitBytes) + itemBytes - 1) / itemBytes;
+    }
+
+    /** Returns how many such items a consumer may prefetch: half of the share. */
+    public long countPrefetchItems(int payloadBytes) {
+      return limitBytes / 2 / (OVERHEAD_BYTES + (long) payloadBytes);
     }
 
     public boolean isFull() {
-      return usedBytes.get() >= limitBytes;
+      return countFreeBytes(limitBytes) <= 0;
     }
 
     /** Returns the failure for further work, or null if the share is not full. */
@@ -95,7 +153,7 @@ public final class ClientMemoryBudget {
 
     /** Like {@link #findRefusal} with twice the limit, for a caller that waits for its result. */
     public @Nullable RequestFailure findRefusalOfWaitingCaller() {
-      return usedBytes.get() / 2 >= limitBytes ? refusal : null;
+      return countFreeBytes(2 * limitBytes) <= 0 ? refusal : null;
     }
   }
 }

@@ -83,7 +83,7 @@ public final class HeldDeliveries {
         .computeIfAbsent(lease.getId().channel(), name -> new LinkedHashMap<>(2))
         .put(lease, entry);
     boolean wasFull = memory.isFull();
-    chargeBudget(entry.byteCount());
+    chargeBudget(lease, entry.byteCount());
     // A consumer ends its leases by itself.
     if (!lease.isHandled() && chargedBytes >= nextRoundBytes) {
       nextRoundBytes = Long.MAX_VALUE;
@@ -109,7 +109,7 @@ public final class HeldDeliveries {
       return;
     }
     count--;
-    chargeBudget(-entry.byteCount());
+    chargeBudget(lease, -entry.byteCount());
     if (leases.isEmpty()) {
       leasesByChannel.remove(channel);
     }
@@ -122,9 +122,9 @@ public final class HeldDeliveries {
     }
   }
 
-  private void chargeBudget(long byteCount) {
+  private void chargeBudget(DeliveryLease lease, long byteCount) {
     chargedBytes += byteCount;
-    memory.addUsage(byteCount);
+    memory.forHolder(lease.getId().channel()).addUsage(byteCount);
   }
 
   /**
@@ -137,7 +137,9 @@ public final class HeldDeliveries {
   private synchronized List<DeliveryLease> markClosed() {
     List<DeliveryLease> leases = streamLeases().toList();
     isClosed = true;
-    chargeBudget(-chargedBytes);
+    for (Map<DeliveryLease, Entry> entries : leasesByChannel.values()) {
+      entries.forEach((lease, entry) -> chargeBudget(lease, -entry.byteCount()));
+    }
     leasesByChannel.clear();
     count = 0;
     // A consumer still reports a handler that succeeds after the close.
