@@ -2,6 +2,11 @@ package lockstep.transport;
 
 /** Receives the events of one connection, on that connection's event loop. */
 public interface ConnectionHandler {
+  /** The start of the reason if an outbound connection did not open in time. */
+  String TIMED_OUT = "connection timed out";
+
+  /** Called at the first bytes from the target of an outbound connection, whatever they are. */
+  default void handleFirstBytes() {}
 
   /** Called once, before any frame, unless the connection attempt fails. */
   void handleOpen(Connection connection);

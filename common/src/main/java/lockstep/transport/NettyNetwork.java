@@ -4,6 +4,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -101,7 +103,9 @@ public final class NettyNetwork implements Network {
     }
     loop.schedule(
         connectTimeout.toNanos(),
-        () -> attempt.abort("connection timed out after " + connectTimeout.toMillis() + " ms"));
+        () ->
+            attempt.abort(
+                ConnectionHandler.TIMED_OUT + " after " + connectTimeout.toMillis() + " ms"));
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
     if (literal != null) {
       attempt.connect(List.of(new InetSocketAddress(literal, address.port())));
@@ -125,6 +129,17 @@ public final class NettyNetwork implements Network {
 
     channel.writeAndFlush(preamble.encode());
     connection.start(credentials, /* isAccepted= */ false);
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                loop.runTask(handler::handleFirstBytes);
+                context.pipeline().remove(this);
+                context.fireChannelRead(message);
+              }
+            });
     return connection;
   }
 

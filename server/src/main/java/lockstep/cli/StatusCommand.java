@@ -59,7 +59,8 @@ final class StatusCommand extends AdminCommand {
           node.id(),
           node.address(),
           node.zone(),
-          (node.up() ? "up" : "DOWN") + (node.draining() ? ", draining" : ""),
+          (node.refusal() != null ? "NO STATUS" : node.up() ? "up" : "DOWN")
+              + (node.draining() ? ", draining" : ""),
           node.replicaCount(),
           node.leaderCount(),
           walBytes == null ? "-" : Long.toString(walBytes >> 20));
@@ -85,7 +86,8 @@ final class StatusCommand extends AdminCommand {
 
   private static void printProblems(StatusReport report, PrintWriter output) {
     for (Problem problem : report.problems()) {
-      output.printf("%n%s%n%s%n", problem.description(), problem.nextStep());
+      output.printf(
+          "%n%s%n%s%n", TerminalText.escapeControls(problem.description()), problem.nextStep());
       if (problem.command() != null) {
         output.println("  " + problem.command());
       }

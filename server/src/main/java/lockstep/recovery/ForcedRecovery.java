@@ -82,7 +82,9 @@ public final class ForcedRecovery implements Closeable {
     ForcedRecovery recovery = new ForcedRecovery(admin, historyNodeIds);
     try {
       if (!recovery.status.hasAllLeaders()) {
+        recovery.requireNoRefusal();
         recovery.planSteps();
+        recovery.requireNoHiddenNode();
       }
       return recovery;
     } catch (IOException failure) {
@@ -103,6 +105,32 @@ public final class ForcedRecovery implements Closeable {
   /** Returns the state of the cluster when the plan was made. */
   public ClusterStatus getStatus() {
     return status;
+  }
+
+  /** Such a server may belong to a majority that still acknowledges writes. */
+  private void requireNoRefusal() throws IOException {
+    if (!status.refusals().isEmpty()) {
+      throw new IOException(
+          "nothing was changed, because servers are running that give no status: "
+              + status.refusals().entrySet().stream()
+                  .map(entry -> "node " + entry.getKey() + " (" + entry.getValue() + ")")
+                  .collect(Collectors.joining(", "))
+              + ". Correct that, or stop those servers for good");
+    }
+  }
+
+  private void requireNoHiddenNode() throws IOException {
+    if (steps.isEmpty() && waitingShards.isEmpty()) {
+      return;
+    }
+    for (ClusterDescriptor.NodeDescriptor node : status.descriptor().getCurrentNodes()) {
+      List<Integer> peerIds = status.findPeersThatReach(node.nodeId());
+      if (!status.isNodeUp(node.nodeId()) && !peerIds.isEmpty()) {
+        throw new IOException(
+            "nothing was changed, because node %d answers nodes %s, but not this command: repeat it on a machine that reaches every running server"
+                .formatted(node.nodeId(), peerIds));
+      }
+    }
   }
 
   private void planSteps() throws IOException {

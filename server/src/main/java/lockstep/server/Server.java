@@ -74,8 +74,8 @@ public final class Server implements Closeable {
     Server server = new Server(configuration, network, disk, failureHandler);
     try {
       requireFreePort(configuration.nodeOptions().listenAddress());
+      server.requireJoinablePeers();
       writePidFile(configuration);
-
       server.startHttpServer();
       server.startNode();
       return server;
@@ -83,6 +83,20 @@ public final class Server implements Closeable {
       server.close();
       throw failure;
     }
+  }
+
+  private void requireJoinablePeers() throws IOException {
+    try {
+      JoinCheck.requireJoinablePeers(configuration.nodeOptions().nodeId(), disk, network);
+    } catch (IOException failure) {
+      throw describeStartFailure(failure);
+    }
+  }
+
+  private IOException describeStartFailure(IOException failure) {
+    return new IOException(
+        "cannot start from " + configuration.dataDirectory() + ": " + failure.getMessage(),
+        failure);
   }
 
   private static void writePidFile(ServerConfiguration configuration) throws IOException {
@@ -226,9 +240,7 @@ public final class Server implements Closeable {
       try {
         node = Node.start(configuration.nodeOptions(), environment);
       } catch (IOException failure) {
-        throw new IOException(
-            "cannot start from " + configuration.dataDirectory() + ": " + failure.getMessage(),
-            failure);
+        throw describeStartFailure(failure);
       }
       monitor.attachNode(node, threads.getControlLoop());
     }

@@ -16,8 +16,8 @@ import lockstep.wire.WireWriter;
 record AtomicFile<T>(Disk disk, String name, Codec<T> codec) {
   private static final int MAX_FILE_BYTES = Integer.MAX_VALUE - 8;
 
-  /** A file's value, and the identity of the file that it was written to. */
-  record Content<T>(T value, String identity) {}
+  /** A file's value, the identity of the file that it was written to, and its format version. */
+  record Content<T>(T value, String identity, int version) {}
 
   boolean exists() throws IOException {
     return disk.listFiles().contains(name);
@@ -56,9 +56,10 @@ record AtomicFile<T>(Disk disk, String name, Codec<T> codec) {
     }
     try {
       WireReader reader = new WireReader(bytes, 0, length);
-      DiskFormat.requireSupportedVersion(name, reader.readVarInt());
+      int version = reader.readVarInt();
+      DiskFormat.requireSupportedVersion(name, version);
       String identity = reader.readString();
-      return new Content<>(codec.read(reader), identity);
+      return new Content<>(codec.read(reader), identity, version);
     } catch (MalformedDataException malformed) {
       throw new DamagedStorageException(name + " is malformed: " + malformed.getMessage());
     }

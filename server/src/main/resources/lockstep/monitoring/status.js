@@ -146,8 +146,8 @@ function drawRankings({rankings, ranked_shard_count, status}) {
 
 function drawNodes({status, resources}) {
   const createState = node => createElement('span',
-      `badge ${!node.up || node.shortage ? 'outage' : node.draining ? 'warning' : 'healthy'}`,
-      [node.up ? 'up' : 'down', node.draining && 'draining', node.shortage && `${node.shortage} full`].filter(Boolean).join(', '));
+      `badge ${!node.up || node.refusal || node.shortage ? 'outage' : node.draining ? 'warning' : 'healthy'}`,
+      [node.refusal ? 'no status' : node.up ? 'up' : 'down', node.draining && 'draining', node.shortage && `${node.shortage} full`].filter(Boolean).join(', '));
   drawTable('nodes', status.nodes.map(node => ({...node, usage: resources[node.id]})), [
     ['Node', node => String(node.id), 'text'],
     ['State', createState, 'text'],

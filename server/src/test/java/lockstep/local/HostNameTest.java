@@ -147,4 +147,35 @@ class HostNameTest {
       assertThat(increment(client)).isEqualTo(String.valueOf(nodeId + 2));
     }
   }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void initWaitsForANameThatDoesNotResolveYet() throws Exception {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory)
+            .setNodeCount(1)
+            .addJvmOptions(getHostsOption(), "-Xmx512m");
+    ClusterDirectory files = new ClusterDirectory(directory);
+    int port = files.prepareServers(options).get(0).port();
+    Files.writeString(directory.resolve("hosts"), "");
+    servers.add(new ServerProcess(files, options, 0, 1));
+    Polling.waitUntil(
+        "the server to listen",
+        Duration.ofMinutes(2),
+        () -> Files.readString(files.getLogFile(0)).contains("waiting for") ? null : "no log line");
+
+    Process init =
+        startJava(
+            "-Dorg.slf4j.simpleLogger.logFile=System.out",
+            Main.class.getName(),
+            "init",
+            "--servers",
+            getHostName(0) + ":" + port,
+            "--shards",
+            "1");
+    assertThat(init.inputReader(UTF_8).readLine())
+        .contains("Waiting for the servers to start", "cannot resolve");
+    writeHostsFile(0);
+    assertThat(init.waitFor()).isZero();
+  }
 }

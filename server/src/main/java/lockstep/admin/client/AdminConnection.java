@@ -67,6 +67,10 @@ public final class AdminConnection implements Closeable {
     }
   }
 
+  ServerFailure createFailure(String reason) {
+    return exchange.createFailure(reason);
+  }
+
   /** Sends {@code request}, and closes the connection after the answer. */
   PendingReply startLastRequest(AdminRequest request, Duration timeout) {
     CompletableFuture<AdminReply> reply =
@@ -103,6 +107,6 @@ public final class AdminConnection implements Closeable {
 
   @Override
   public void close() {
-    loop.execute(() -> exchange.handleClose("the connection is closed"));
+    loop.execute(() -> exchange.close("the connection is closed"));
   }
 }

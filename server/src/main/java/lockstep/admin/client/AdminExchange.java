@@ -25,6 +25,7 @@ public final class AdminExchange implements ConnectionHandler {
   private @Nullable Connection connection;
   private @Nullable String closeReason;
   private boolean isAccepted;
+  private volatile ServerFailure.Kind failureKind = ServerFailure.Kind.SILENT;
 
   /** Connects as an administrator. */
   public AdminExchange() {
@@ -38,6 +39,16 @@ public final class AdminExchange implements ConnectionHandler {
 
   boolean isClosed() {
     return closeReason != null;
+  }
+
+  /** Classifies a request that has failed for {@code reason}. Thread-safe. */
+  ServerFailure createFailure(String reason) {
+    return new ServerFailure(failureKind, reason);
+  }
+
+  @Override
+  public void handleFirstBytes() {
+    failureKind = ServerFailure.Kind.INCOMPLETE;
   }
 
   /** Sends {@code request} once the connection is open. The previous reply must have arrived. */
@@ -82,9 +93,19 @@ public final class AdminExchange implements ConnectionHandler {
     }
   }
 
-  /** Closes the connection, and fails the current and all later requests with {@code reason}. */
   @Override
   public void handleClose(String reason) {
+    if (closeReason == null
+        && !isAccepted
+        && failureKind == ServerFailure.Kind.INCOMPLETE
+        && !reason.startsWith(ConnectionHandler.TIMED_OUT)) {
+      failureKind = ServerFailure.Kind.REFUSED;
+    }
+    close(reason);
+  }
+
+  /** Closes the connection, and fails the current and all later requests with {@code reason}. */
+  void close(String reason) {
     if (closeReason == null) {
       closeReason = reason;
       if (reply != null) {

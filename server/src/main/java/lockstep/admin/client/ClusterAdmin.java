@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,17 +28,17 @@ import lockstep.transport.Network;
 
 /** A blocking client for administration. Thread-safe. */
 public final class ClusterAdmin implements Closeable {
-  /** A server that does not report its status in this time counts as down. */
+  /** A server that does not report its status in this time has failed. */
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
 
   /** The answers to one round of status requests, and why the other servers gave none. */
-  record Survey(Map<Address, NodeStatus> statuses, Map<Address, String> failures) {
+  record Survey(Map<Address, NodeStatus> statuses, Map<Address, ServerFailure> failures) {
     String describeFailures() {
       List<String> parts = new ArrayList<>();
-      failures.forEach((address, reason) -> parts.add(address + " (" + reason + ")"));
+      failures.forEach((address, failure) -> parts.add(address + " (" + failure.reason() + ")"));
       return String.join(", ", parts);
     }
 
@@ -84,10 +85,15 @@ public final class ClusterAdmin implements Closeable {
   public ClusterStatus getStatus() throws IOException {
     Survey seeds = surveyServers(seedAddresses);
     if (seeds.statuses().isEmpty()) {
+      boolean hasAnswer = seeds.failures().values().stream().anyMatch(ServerFailure::hasAnswered);
       throw new IOException(
-          "no server answered: "
-              + seeds.describeFailures()
-              + ". Check the addresses and the credential, and that the servers are running");
+          hasAnswer
+              ? "no server reported its status: "
+                  + seeds.describeFailures()
+                  + ". Use the release and a credential of the running servers"
+              : "no server answered: "
+                  + seeds.describeFailures()
+                  + ". Check the addresses and the credential, and that the servers are running");
     }
     ClusterDescriptor descriptor =
         seeds
@@ -97,6 +103,7 @@ public final class ClusterAdmin implements Closeable {
                     new IOException(
                         "the servers belong to no cluster yet: create it with `lockstep init`"));
     Map<Address, NodeStatus> answers = new LinkedHashMap<>(seeds.statuses());
+    Map<Address, ServerFailure> failures = new HashMap<>(seeds.failures());
     Set<Address> askedAddresses = new HashSet<>(seedAddresses);
     // A seed's node list may be old, and each answer may name further nodes.
     while (true) {
@@ -106,10 +113,13 @@ public final class ClusterAdmin implements Closeable {
               .filter(address -> !askedAddresses.contains(address))
               .toList();
       if (addresses.isEmpty()) {
-        return ClusterStatus.merge(descriptor, selectAnswers(descriptor, answers));
+        addOtherClusters(descriptor, answers, failures);
+        return ClusterStatus.merge(descriptor, selectAnswers(descriptor, answers), failures);
       }
       askedAddresses.addAll(addresses);
-      answers.putAll(surveyServers(addresses).statuses());
+      Survey survey = surveyServers(addresses);
+      answers.putAll(survey.statuses());
+      failures.putAll(survey.failures());
       for (NodeStatus answer : answers.values()) {
         if (answer.descriptor() != null
             && answer.descriptor().clusterId() == descriptor.clusterId()) {
@@ -117,6 +127,25 @@ public final class ClusterAdmin implements Closeable {
         }
       }
     }
+  }
+
+  /** An administrator's handshake names no cluster, so a server of another one accepts it. */
+  private static void addOtherClusters(
+      ClusterDescriptor descriptor,
+      Map<Address, NodeStatus> answers,
+      Map<Address, ServerFailure> failures) {
+    answers.forEach(
+        (address, answer) -> {
+          ClusterDescriptor other = answer.descriptor();
+          if (other != null && other.clusterId() != descriptor.clusterId()) {
+            failures.put(
+                address,
+                new ServerFailure(
+                    ServerFailure.Kind.REFUSED,
+                    "this server belongs to cluster %x, not %x"
+                        .formatted(other.clusterId(), descriptor.clusterId())));
+          }
+        });
   }
 
   /**
@@ -193,7 +222,7 @@ public final class ClusterAdmin implements Closeable {
   /** Returns the reply of the server at {@code address}; throws if that is a refusal. */
   public AdminReply sendRequest(Address address, AdminRequest request) throws IOException {
     try {
-      return startRequest(address, request, REQUEST_TIMEOUT).await();
+      return connect(address).startLastRequest(request, REQUEST_TIMEOUT).await();
     } catch (InterruptedIOException interrupted) {
       throw interrupted;
     } catch (IOException failure) {
@@ -211,21 +240,28 @@ public final class ClusterAdmin implements Closeable {
     awaitListening(seedAddresses);
   }
 
-  /** Waits for servers that are still starting. Other failures are left to the next request. */
+  /** Waits for servers that may still be starting. A refusal is left to the next request. */
   public void awaitListening(Collection<Address> addresses) throws IOException {
     Polling.waitUntil(
         "the servers to start",
         START_TIMEOUT,
         () -> {
-          String failures = surveyServers(addresses).describeFailures();
-          return failures.contains("Connection refused") ? failures : null;
+          Survey survey = surveyServers(addresses);
+          return survey.failures().values().stream()
+                  .allMatch(failure -> failure.kind() == ServerFailure.Kind.REFUSED)
+              ? null
+              : survey.describeFailures();
         });
   }
 
   private Survey surveyServers(Collection<Address> addresses) throws IOException {
     Map<Address, AdminConnection.PendingReply> replies = new LinkedHashMap<>();
+    Map<Address, AdminConnection> connections = new HashMap<>();
     for (Address address : addresses) {
-      replies.put(address, startRequest(address, new AdminRequest.GetStatus(), STATUS_TIMEOUT));
+      AdminConnection connection = connect(address);
+      connections.put(address, connection);
+      replies.put(
+          address, connection.startLastRequest(new AdminRequest.GetStatus(), STATUS_TIMEOUT));
     }
     Survey survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
     for (Map.Entry<Address, AdminConnection.PendingReply> entry : replies.entrySet()) {
@@ -237,7 +273,10 @@ public final class ClusterAdmin implements Closeable {
       } catch (InterruptedIOException interrupted) {
         throw interrupted;
       } catch (IOException failure) {
-        survey.failures().put(entry.getKey(), String.valueOf(failure.getMessage()));
+        AdminConnection connection = Objects.requireNonNull(connections.get(entry.getKey()));
+        survey
+            .failures()
+            .put(entry.getKey(), connection.createFailure(String.valueOf(failure.getMessage())));
       }
     }
     return survey;
@@ -246,11 +285,6 @@ public final class ClusterAdmin implements Closeable {
   /** Opens a connection for a series of requests. */
   public AdminConnection connect(Address address) {
     return new AdminConnection(network, loop, address);
-  }
-
-  private AdminConnection.PendingReply startRequest(
-      Address address, AdminRequest request, Duration timeout) {
-    return connect(address).startLastRequest(request, timeout);
   }
 
   @Override

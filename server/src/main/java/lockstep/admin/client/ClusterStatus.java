@@ -27,16 +27,21 @@ import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.link.Epochs;
+import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster, merged from the answers of its nodes.
  *
  * @param nodeStatuses the answers by node id; a node that is down has none
+ * @param refusals by node id, why a node that answered in some way gave no status
  * @param shards indexed by shard id
  */
 public record ClusterStatus(
-    ClusterDescriptor descriptor, Map<Integer, NodeStatus> nodeStatuses, List<Shard> shards) {
+    ClusterDescriptor descriptor,
+    Map<Integer, NodeStatus> nodeStatuses,
+    Map<Integer, String> refusals,
+    List<Shard> shards) {
 
   /**
    * The state of one shard.
@@ -54,7 +59,10 @@ public record ClusterStatus(
       @Nullable ShardStatistics statistics) {}
 
   /** Takes the first answer of each current node. Those of servers without a cluster come last. */
-  static ClusterStatus merge(ClusterDescriptor descriptor, List<NodeStatus> answers) {
+  static ClusterStatus merge(
+      ClusterDescriptor descriptor,
+      List<NodeStatus> answers,
+      Map<Address, ServerFailure> failures) {
     Map<Integer, NodeStatus> nodeStatuses = new TreeMap<>();
     List<Map<Integer, ReplicaStatus>> replicasByShard = new ArrayList<>();
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
@@ -76,7 +84,14 @@ public record ClusterStatus(
     for (int shard = 0; shard < descriptor.shardCount(); shard++) {
       shards.add(mergeShard(shard, descriptor, replicasByShard.get(shard), nodeStatuses));
     }
-    return new ClusterStatus(descriptor, nodeStatuses, shards);
+    Map<Integer, String> refusals = new TreeMap<>();
+    for (ClusterDescriptor.NodeDescriptor node : descriptor.getCurrentNodes()) {
+      ServerFailure failure = failures.get(node.address());
+      if (failure != null && failure.hasAnswered() && !nodeStatuses.containsKey(node.nodeId())) {
+        refusals.put(node.nodeId(), failure.reason());
+      }
+    }
+    return new ClusterStatus(descriptor, nodeStatuses, refusals, shards);
   }
 
   private static Shard mergeShard(
@@ -232,6 +247,7 @@ public record ClusterStatus(
     return countShardsWithLeader() == shards.size();
   }
 
+  /** Returns whether {@code nodeId} has reported its status. See also {@link #refusals}. */
   public boolean isNodeUp(int nodeId) {
     return nodeStatuses.containsKey(nodeId);
   }
@@ -240,6 +256,14 @@ public record ClusterStatus(
   boolean isNodeDegraded(int nodeId) {
     NodeStatus answer = nodeStatuses.get(nodeId);
     return answer != null && answer.health() != null && answer.health().isDegraded();
+  }
+
+  /** Returns whether any node has seen the disk of {@code nodeId} complete no sync for long. */
+  boolean isNodeStalled(int nodeId) {
+    return nodeStatuses.values().stream()
+        .map(NodeStatus::health)
+        .filter(Objects::nonNull)
+        .anyMatch(health -> health.stalledNodeIds().contains(nodeId));
   }
 
   /** Counts the shards in which {@code nodeId} is a stalled voter, and that cannot commit. */
@@ -262,7 +286,8 @@ public record ClusterStatus(
     return count;
   }
 
-  List<Integer> findPeersThatReach(int nodeId) {
+  /** Returns the other nodes that answered, and to which {@code nodeId} is alive. */
+  public List<Integer> findPeersThatReach(int nodeId) {
     return nodeStatuses.values().stream()
         .filter(
             answer ->
@@ -344,7 +369,8 @@ public record ClusterStatus(
   public String formatSummary() {
     return "%d of %d nodes up, %d of %d shards with a leader, %d with all replicas caught up"
         .formatted(
-            descriptor.getCurrentNodes().stream().filter(node -> isNodeUp(node.nodeId())).count(),
+            descriptor.getCurrentNodes().stream().filter(node -> isNodeUp(node.nodeId())).count()
+                + refusals.size(),
             descriptor.getCurrentNodes().size(),
             countShardsWithLeader(),
             shards.size(),

@@ -3,6 +3,7 @@ package lockstep.admin.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
@@ -33,6 +34,8 @@ final class ProblemFinder {
   private void checkLeaders() {
     List<List<Integer>> missingVoters = new ArrayList<>();
     List<List<Integer>> awaitedNodes = new ArrayList<>();
+    List<List<Integer>> unreportedNodes = new ArrayList<>();
+    List<List<Integer>> stalledVoters = new ArrayList<>();
     List<Integer> outdatedShards = new ArrayList<>();
     int electingCount = 0;
     for (Shard shard : status.shards()) {
@@ -51,15 +54,45 @@ final class ProblemFinder {
                           || findRole(nodeId, shard) == ReplicaRole.DIVERGED)
               .toList();
       List<Integer> awaited = status.findAwaitedNodeIds(shard);
-      if (status.isOutdated(shard)) {
+      List<Integer> unreported =
+          Stream.concat(shard.replicas().stream(), awaited.stream())
+              .filter(this::isRunningWithoutStatus)
+              .toList();
+      List<Integer> unusable =
+          voters.stream()
+              .filter(nodeId -> missing.contains(nodeId) || status.isNodeStalled(nodeId))
+              .toList();
+      if (!unreported.isEmpty()) {
+        unreportedNodes.add(unreported);
+      } else if (status.isOutdated(shard)) {
         outdatedShards.add(shard.id());
       } else if (!missing.isEmpty() && 2 * missing.size() >= voters.size()) {
         missingVoters.add(missing);
+      } else if (!unusable.isEmpty() && 2 * unusable.size() >= voters.size()) {
+        stalledVoters.add(unusable);
       } else if (!awaited.isEmpty()) {
         awaitedNodes.add(awaited);
       } else {
         electingCount++;
       }
+    }
+    if (!unreportedNodes.isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              "%d shards have no leader among the nodes that report. Nodes %s are running, and may serve them."
+                  .formatted(unreportedNodes.size(), mergeIds(unreportedNodes)),
+              "Correct the problems of those nodes, which are listed below.",
+              null));
+    }
+    if (!stalledVoters.isEmpty()) {
+      problems.add(
+          new Problem(
+              true,
+              "%d shards cannot elect a leader without nodes %s, which are down or whose disks have stalled."
+                  .formatted(stalledVoters.size(), mergeIds(stalledVoters)),
+              "Check the storage of their servers, and start those that are down.",
+              null));
     }
     if (!outdatedShards.isEmpty()) {
       problems.add(
@@ -112,12 +145,22 @@ final class ProblemFinder {
     return text.toString();
   }
 
+  private boolean isRunningWithoutStatus(int nodeId) {
+    return status.refusals().containsKey(nodeId)
+        || (!status.isNodeUp(nodeId) && !status.findPeersThatReach(nodeId).isEmpty());
+  }
+
   private void checkNode(NodeDescriptor node) {
     int nodeId = node.nodeId();
     if (!status.isNodeUp(nodeId)) {
       String subject = "Node " + nodeId + " at " + node.address();
       List<Integer> peerIds = status.findPeersThatReach(nodeId);
-      if (peerIds.isEmpty()) {
+      String refusal = status.refusals().get(nodeId);
+      if (refusal != null) {
+        addWarning(
+            subject + " is running, but gave no status: " + refusal + ".",
+            "Check its log, and that all servers and this command have the same release, cluster and TLS authority.");
+      } else if (peerIds.isEmpty()) {
         addWarning(
             subject + " is down.", "Start it, or see \"Replace a node\" in docs/operations.md.");
       } else {

@@ -29,6 +29,7 @@ public record StatusReport(
       String address,
       String zone,
       boolean up,
+      @Nullable String refusal,
       boolean draining,
       @Nullable String shortage,
       List<Integer> divergedShards,
@@ -53,10 +54,13 @@ public record StatusReport(
 
   /** {@code connectionOptions} are inserted into the commands that the problems suggest. */
   public static StatusReport create(ClusterStatus status, String connectionOptions) {
+    List<Problem> problems = new ProblemFinder(status, connectionOptions).findProblems();
     return new StatusReport(
-        status.isHealthy() && status.acceptsWrites(),
+        status.isHealthy()
+            && status.acceptsWrites()
+            && problems.stream().noneMatch(Problem::isOutage),
         HexFormat.of().toHexDigits(status.descriptor().clusterId()),
-        new ProblemFinder(status, connectionOptions).findProblems(),
+        problems,
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))
             .toList(),
@@ -72,7 +76,8 @@ public record StatusReport(
         nodeId,
         node.address().toString(),
         node.zone(),
-        answer != null,
+        answer != null || status.refusals().containsKey(nodeId),
+        status.refusals().get(nodeId),
         node.state() == ClusterDescriptor.NodeState.DRAINING,
         shortage == null ? null : shortage.resource().name().toLowerCase(Locale.ROOT),
         status.findDivergedShards(nodeId),

@@ -7,6 +7,7 @@ import static lockstep.admin.AdminReply.ReplicaRole.LEARNER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -51,7 +52,7 @@ class StatusReportTest {
             .filter(id -> roles[id] != null)
             .map(id -> createStatus(id, roles[id], members, health))
             .toList();
-    return StatusReport.create(ClusterStatus.merge(DESCRIPTOR, answers), "--servers S");
+    return StatusReport.create(ClusterStatus.merge(DESCRIPTOR, answers, Map.of()), "--servers S");
   }
 
   private static NodeStatus createStatus(
@@ -156,5 +157,48 @@ class StatusReportTest {
     StatusReport report = createCaughtUpReport(false, List.of(ObjectName.of("key")));
     assertThat(report.healthy()).isFalse();
     assertThat(report.problems()).singleElement().asString().contains("1 keys are stuck");
+  }
+
+  private static NodeHealth createHealth(List<Integer> liveNodeIds, List<Integer> stalledNodeIds) {
+    return new NodeHealth(
+        false,
+        true,
+        "",
+        liveNodeIds,
+        stalledNodeIds,
+        stalledNodeIds,
+        List.of(),
+        0,
+        0,
+        List.of(),
+        1,
+        1,
+        1,
+        1,
+        0,
+        List.of(),
+        ActivityCounters.Totals.ZERO);
+  }
+
+  @Test
+  void stalledVoterOfAShardWithoutALeaderIsNamed() {
+    Problem problem =
+        createReport(
+                createHealth(List.of(0, 1), List.of(1)),
+                new ReplicaRole[] {FOLLOWER, FOLLOWER, null})
+            .problems()
+            .get(0);
+    assertThat(problem.description()).contains("without nodes [1, 2]", "stalled");
+    assertThat(problem.command()).isNull();
+  }
+
+  @Test
+  void suggestsNoRecoveryWhileAPeerReachesTheMissingNodes() {
+    assertThat(
+            createReport(
+                    createHealth(NODE_IDS, List.of()), new ReplicaRole[] {FOLLOWER, null, null})
+                .problems())
+        .isNotEmpty()
+        .allMatch(problem -> problem.command() == null);
   }
 }
