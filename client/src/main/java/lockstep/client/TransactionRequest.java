@@ -32,12 +32,10 @@ final class TransactionRequest implements ResultHandler {
   /**
    * What all submissions of a transaction share, so that they run alike.
    *
-   * @param threadId that of the caller; a callback thread may make the later submissions
    * @param bindingFrame the dynamic bindings of the caller
    * @param handler the consumer handler that runs on the caller's thread, or null
    */
-  private record Body(
-      boolean isBlocking, long threadId, Object bindingFrame, @Nullable HandlerContext handler) {}
+  private record Body(boolean isBlocking, Object bindingFrame, @Nullable HandlerContext handler) {}
 
   private final LockstepClient client;
   private final ClientRuntime runtime;
@@ -74,11 +72,7 @@ final class TransactionRequest implements ResultHandler {
       boolean isBlocking) {
     @Nullable Object[] arguments = {function, CallSeeds.createSeed()};
     Body body =
-        new Body(
-            isBlocking,
-            Thread.currentThread().getId(),
-            Calls.captureBindingFrame(isBlocking),
-            HandlerContext.findCurrent());
+        new Body(isBlocking, Calls.captureBindingFrame(isBlocking), HandlerContext.findCurrent());
     CapturedCall captured = Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking);
     LockstepClient client = givenClient != null ? givenClient : Calls.selectClient(captured);
     return client == null ? null : new TransactionRequest(client, body, prediction, captured);
@@ -119,24 +113,10 @@ final class TransactionRequest implements ResultHandler {
     return true;
   }
 
-  @Override
-  public List<ObjectName> getPutChannels() {
+  private List<ObjectName> getPutChannels() {
     List<ObjectName> putChannels = new ArrayList<>();
     addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
     return putChannels;
-  }
-
-  @Override
-  public List<ObjectName> getCapturedChannels() {
-    return captured.handles().stream()
-        .filter(RemoteChannel.class::isInstance)
-        .map(Handle::getName)
-        .toList();
-  }
-
-  @Override
-  public long getCallerThreadId() {
-    return body.threadId();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package lockstep.protocol;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import lockstep.wire.Tag;
@@ -23,6 +22,21 @@ public sealed interface Operation {
     return this instanceof Put
         || this instanceof PutReserved
         || (this instanceof PutAll put && !put.values().isEmpty());
+  }
+
+  /** Returns about the size of the names in this operation. */
+  default int countNameBytes() {
+    if (!(this instanceof Transact transact)) {
+      return this instanceof ChannelOperation use ? use.channel().getBytes().length : 0;
+    }
+    int byteCount = 0;
+    for (int index = 0; index < transact.keys().size(); index++) {
+      byteCount += transact.keys().get(index).getBytes().length + Short.BYTES;
+    }
+    for (int index = 0; index < transact.unadmittedPuts().size(); index++) {
+      byteCount += transact.unadmittedPuts().get(index).channel().getBytes().length + Short.BYTES;
+    }
+    return byteCount;
   }
 
   /** Returns the size of the call or the channel value that this operation carries. */
@@ -49,8 +63,7 @@ public sealed interface Operation {
    * @param putChannels the channels that the call is predicted to put on; it may put on others
    * @param isOrdered whether the call follows the session's earlier ordered calls on its one key
    * @param areKeysPredicted whether the call may leave its key unused, even if it has just one
-   * @param fullChannels the channels with earlier puts that may not be admitted. A call that puts
-   *     on one and acknowledges none of its values gets {@link Result.ChannelFull} at once.
+   * @param unadmittedPuts the earlier puts of the client, which the call must not overtake
    * @param furtherDeliveries the other deliveries that it may use, which are acquired once it does
    */
   @Tag(0)
@@ -61,7 +74,7 @@ public sealed interface Operation {
       List<ObjectName> putChannels,
       boolean isOrdered,
       boolean areKeysPredicted,
-      List<ObjectName> fullChannels,
+      List<UnadmittedPuts> unadmittedPuts,
       List<DeliveryId> furtherDeliveries)
       implements Operation {
     public Transact(
@@ -83,7 +96,7 @@ public sealed interface Operation {
 
     public Transact withPredictedKeys() {
       return new Transact(
-          call, keys, deliveries, putChannels, isOrdered, true, fullChannels, furtherDeliveries);
+          call, keys, deliveries, putChannels, isOrdered, true, unadmittedPuts, furtherDeliveries);
     }
 
     /**
@@ -95,7 +108,7 @@ public sealed interface Operation {
           : Stream.concat(deliveries.stream(), furtherDeliveries.stream()).toList();
     }
 
-    public Transact withFullChannels(Collection<ObjectName> channels) {
+    public Transact withUnadmittedPuts(List<UnadmittedPuts> puts) {
       return new Transact(
           call,
           keys,
@@ -103,7 +116,7 @@ public sealed interface Operation {
           putChannels,
           isOrdered,
           areKeysPredicted,
-          List.copyOf(channels),
+          puts,
           furtherDeliveries);
     }
   }

@@ -23,6 +23,11 @@ public interface ConnectionHandler {
    */
   default void handlePartialFrame(int frameBytes) {}
 
+  /**
+   * Precedes {@link #handleClose} if one side does not accept the TLS or credential of the other.
+   */
+  default void handleTlsRefusal() {}
+
   /** Called once, last: the connection ended on either side, or the attempt to open it failed. */
   void handleClose(String reason);
 }

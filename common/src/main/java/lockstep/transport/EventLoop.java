@@ -52,9 +52,4 @@ public interface EventLoop extends Executor {
 
   /** Reports, on the loop, the end of a request of {@link #countRequest}. */
   default void countResult(long roundTripNanos) {}
-
-  /** Identifies the calling thread, which need not be the loop's. */
-  default long getCallingThreadId() {
-    return Thread.currentThread().getId();
-  }
 }

@@ -215,10 +215,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         handler.handlePartialFrame(decoder.getPartialFrameBytes());
       }
     } catch (MalformedDataException malformed) {
-      close(
-          decoder.isTlsMismatch()
-              ? "the server requires TLS: connect with a credential file"
-              : "malformed frame: " + malformed.getMessage());
+      if (decoder.isTlsMismatch()) {
+        closeAsRefused("the server requires TLS: connect with a credential file");
+      } else {
+        close("malformed frame: " + malformed.getMessage());
+      }
     } catch (Throwable failure) {
       close("the frame handler failed: " + failure);
       loop.reportFailure(failure);
@@ -235,10 +236,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(
-        cause instanceof DecoderException && cause.getCause() instanceof SSLException tlsFailure
-            ? "TLS failed: " + describeFailure(tlsFailure)
-            : describeFailure(cause));
+    if (cause instanceof DecoderException && cause.getCause() instanceof SSLException tlsFailure) {
+      closeAsRefused("TLS failed: " + describeFailure(tlsFailure));
+    } else {
+      close(describeFailure(cause));
+    }
+  }
+
+  /** Closes for a TLS failure that another attempt would repeat. Runs on the loop. */
+  void closeAsRefused(String reason) {
+    if (!isClosed()) {
+      loop.runTask(handler::handleTlsRefusal);
+    }
+    close(reason);
   }
 
   private void reportClose() {

@@ -6,11 +6,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,21 +61,30 @@ final class TlsPeerVerifier extends ChannelInboundHandlerAdapter {
       return;
     }
     if (!completion.isSuccess()) {
-      connection.close(
-          completion.cause() instanceof NotSslRecordException
-              ? "the peer does not use TLS: connect without a credential, or configure the server's"
-              : "the TLS handshake failed: " + NettyConnection.describeFailure(completion.cause()));
+      handleFailedHandshake(completion.cause());
       return;
     }
     try {
       Certificate[] chain = sslHandler.engine().getSession().getPeerCertificates();
       peerChain = Arrays.copyOf(chain, chain.length, X509Certificate[].class);
     } catch (SSLPeerUnverifiedException missing) {
-      connection.close("the peer presented no certificate");
+      connection.closeAsRefused("the peer presented no certificate");
       return;
     }
     verifyPeriodically();
     connection.open(peerChain[0].getSubjectX500Principal().getName());
+  }
+
+  private void handleFailedHandshake(Throwable cause) {
+    String reason =
+        cause instanceof NotSslRecordException
+            ? "the peer does not use TLS: connect without a credential, or configure the server's"
+            : "the TLS handshake failed: " + NettyConnection.describeFailure(cause);
+    if (cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)) {
+      connection.closeAsRefused(reason);
+    } else {
+      connection.close(reason);
+    }
   }
 
   private void verifyPeriodically() {
@@ -90,7 +101,7 @@ final class TlsPeerVerifier extends ChannelInboundHandlerAdapter {
         }
         verifiedContext = current;
       } catch (CertificateException refused) {
-        connection.close("the peer's certificate is refused: " + refused.getMessage());
+        connection.closeAsRefused("the peer's certificate is refused: " + refused.getMessage());
         return;
       }
     }

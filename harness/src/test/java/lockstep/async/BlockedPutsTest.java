@@ -28,19 +28,19 @@ class BlockedPutsTest {
   }
 
   @Test
-  void requeuePassesTheQueuedPutsOfItsThread() {
+  void requeuePassesTheQueuedPutsOfItsClient() {
     assertThat(runScenario("requeues-behind-puts?", 15)).isEqualTo(true);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void transactionWithoutAnAcknowledgementFollowsTheQueuedPutsOfItsThread(int checkCount) {
+  void transactionWithoutAnAcknowledgementFollowsTheQueuedPutsOfItsClient(int checkCount) {
     assertThat(runScenario("count-puts-before-transaction", checkCount)).isEqualTo(15);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"helper", "branch", "stored handle"})
-  void unpredictedPutFollowsTheQueuedPutsOfItsThread(String formName) {
+  void unpredictedPutFollowsTheQueuedPutsOfItsClient(String formName) {
     assertThat(runScenario("count-puts-before-unpredicted-put", formName)).isEqualTo(15);
   }
 

@@ -7,6 +7,7 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
@@ -91,7 +92,7 @@ public sealed interface LinkMessage {
    *
    * @param forwardNumber tells this copy from the request's earlier ones
    * @param turnChannels the channels whose parked writes the transaction precedes
-   * @param fullChannels see {@link lockstep.protocol.Operation.Transact#fullChannels}
+   * @param unadmittedPuts see {@link lockstep.protocol.Operation.Transact#unadmittedPuts}
    * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
    * @param canQueueOnStuckKey whether an attempt on one key keeps its rank if that is stuck
    * @param maxGuessCount how many names a run may add beyond the first that it misses
@@ -104,7 +105,7 @@ public sealed interface LinkMessage {
       Call call,
       Footprint footprint,
       List<ObjectName> turnChannels,
-      List<ObjectName> fullChannels,
+      List<UnadmittedPuts> unadmittedPuts,
       boolean isRetry,
       boolean canQueueOnStuckKey,
       int maxGuessCount,

@@ -1,7 +1,6 @@
 package lockstep.client.core;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.protocol.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +16,6 @@ abstract class ClientCommand {
   boolean usesPutShare;
 
   final long timeoutNanos;
-
-  /** The thread that submitted the command, or 0 for a request of the client's own. */
-  long threadId;
 
   /** In the time of {@link ClientScheduler}; set when the command reaches the loop. */
   long deadline = ClientScheduler.NEVER;
@@ -41,27 +37,6 @@ abstract class ClientCommand {
 
   /** Tells the handler that the command ended without a result. */
   abstract void fail(RequestFailure failure);
-
-  /** Returns a task that runs {@code action}, unless the command has timed out before then. */
-  final Runnable createResumption(
-      ClientSession session, ClientScheduler scheduler, Runnable action) {
-    if (deadline == ClientScheduler.NEVER) {
-      return action;
-    }
-    AtomicBoolean isWaiting = new AtomicBoolean(true);
-    scheduler.loop.schedule(
-        Math.max(deadline - scheduler.getTime(), 0),
-        () -> {
-          if (isWaiting.getAndSet(false)) {
-            fail(RequestFailure.createUnavailable(session.describeTimeout(this)));
-          }
-        });
-    return () -> {
-      if (isWaiting.getAndSet(false)) {
-        action.run();
-      }
-    };
-  }
 
   /** Returns the time left at {@code now}, for {@link ClientMessage.Timed#remainingMillis}. */
   final long computeRemainingMillis(long now) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes-level client: routing, sessions, resending, takers and watches.
  *
- * <p>All public methods are thread-safe and never block. Calls from one thread are sent in order.
+ * <p>All public methods are thread-safe and never block. The calls on one channel keep their order.
  * Handlers and futures complete on the event loop, and must not block it. Once the client is
  * closed, a handler is told so on the calling thread.
  */
@@ -46,7 +46,6 @@ public final class ClientCore {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private long tickCount;
   private boolean isStarted;
-  private boolean isClosing;
   private boolean isClosed;
 
   /** Creates a client with a memory budget of its own, as a simulation needs. */
@@ -106,7 +105,7 @@ public final class ClientCore {
    */
   public Cancellable submit(
       Operation operation, byte @Nullable [] bundle, long timeoutNanos, ResultHandler handler) {
-    Request request = new Request(commands, operation, bundle, timeoutNanos, handler);
+    Request request = createRequest(operation, bundle, timeoutNanos, handler);
     String excess = describeExcess(operation, bundle);
     if (excess != null) {
       commands.refuse(request, excess);
@@ -114,11 +113,21 @@ public final class ClientCore {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
     } else if (operation.isPut() || operation instanceof Operation.PutAll) {
-      commands.addPut(request, request.encodedBytes);
+      commands.addPut(request, request.getEncodedBytes());
     } else {
-      commands.addBounded(request, request.encodedBytes);
+      commands.addBounded(request, request.getEncodedBytes());
     }
     return request;
+  }
+
+  private Request createRequest(
+      Operation operation, byte @Nullable [] bundle, long timeoutNanos, ResultHandler handler) {
+    if (operation instanceof Operation.Transact transact) {
+      return new CallRequest(commands, router, transact, bundle, timeoutNanos, handler);
+    }
+    return ChannelWrite.isWrite(operation)
+        ? new ChannelWrite(commands, operation, timeoutNanos, handler)
+        : new Request(commands, operation, timeoutNanos, handler);
   }
 
   private static @Nullable String describeExcess(Operation operation, byte @Nullable [] bundle) {
@@ -186,7 +195,7 @@ public final class ClientCore {
   public Cancellable reserve(
       ObjectName channel, boolean canPark, long timeoutNanos, PutReservation.Handler handler) {
     PutReservation reservation =
-        new PutReservation(commands, channel, canPark, timeoutNanos, handler);
+        new PutReservation(commands, router, channel, canPark, timeoutNanos, handler);
     commands.addBounded(reservation.request, 0);
     return reservation;
   }
@@ -228,7 +237,7 @@ public final class ClientCore {
   }
 
   private void startCommand(ClientCommand command) {
-    if (isClosing) {
+    if (router.isClosing()) {
       command.fail(CLOSED);
     } else if (router.getShards().isEmpty()) {
       earlyCommands.add(command);
@@ -242,19 +251,15 @@ public final class ClientCore {
       earlyCommands.remove().start(router);
     }
     connected.complete(null);
-    if (isClosing && router.getShards().stream().noneMatch(ShardClient::isInUse)) {
+    if (router.isClosing() && router.getShards().stream().noneMatch(ShardClient::isInUse)) {
       loop.execute(this::finishClosing);
     }
   }
 
   private void failConnecting() {
     if (!connected.isDone()) {
-      connected.completeExceptionally(new ConnectException(describeConnectErrors()));
+      connected.completeExceptionally(new ConnectException(router.pool.describeDisconnection()));
     }
-  }
-
-  private String describeConnectErrors() {
-    return "no server is reachable: " + router.pool.describeErrors();
   }
 
   private void handleTick() {
@@ -262,34 +267,45 @@ public final class ClientCore {
       loop.schedule(ConnectionPool.TICK_NANOS, this::handleTick);
       boolean isHeartbeatDue = ++tickCount % ConnectionPool.TICKS_PER_HEARTBEAT == 0;
       if (isHeartbeatDue) {
-        router.forEachSession(ClientSession::releaseIfIdle);
+        router.forEachSession(session -> session.requests.releaseIfIdle());
       }
-      router.forEachSession(ClientSession::confirmWatchEvents);
+      router.forEachSession(ShardSession::confirmWatchEvents);
       router.rerouteTransactions();
       router.pool.handleTick(isHeartbeatDue);
+      if (router.pool.hasLastingRefusal()) {
+        failRefusedOperations();
+      }
     }
+  }
+
+  /** The client keeps connecting, and works again once a server accepts it. */
+  private void failRefusedOperations() {
+    RequestFailure failure =
+        new RequestFailure(
+            RequestFailure.Kind.CLIENT_REFUSED, router.pool.describeDisconnection(), null);
+    router.forEachSession(session -> session.failSubscriptions(failure));
+    router.getShards().forEach(shard -> shard.failRequests(failure));
   }
 
   private void scanDeadlines(long now) {
     List<ClientCommand> expired = new ArrayList<>();
     scheduler.removeExpired(earlyCommands, now, expired);
     for (ClientCommand command : expired) {
-      command.fail(RequestFailure.createUnavailable(describeConnectErrors()));
+      command.fail(RequestFailure.createUnavailable(router.pool.describeDisconnection()));
     }
     router.getShards().forEach(shard -> shard.scanDeadlines(now));
   }
 
   private void startClosing() {
-    if (isClosing) {
+    if (router.isClosing()) {
       return;
     }
     commands.drain();
-    isClosing = true;
     while (!earlyCommands.isEmpty()) {
       earlyCommands.remove().fail(CLOSED);
     }
     connected.completeExceptionally(new ConnectException(CLOSED.message()));
-    router.forEachSession(session -> session.startClosing(CLOSED));
+    router.startClosing(CLOSED);
     loop.schedule(CLOSE_TIMEOUT_NANOS, this::finishClosing);
     handleProgress();
   }
@@ -297,7 +313,7 @@ public final class ClientCore {
   private void finishClosing() {
     if (!isClosed) {
       isClosed = true;
-      router.getShards().forEach(shard -> shard.finishClosing(CLOSED));
+      router.getShards().forEach(shard -> shard.failRequests(CLOSED));
       router.pool.close();
       commands.shutDown(CLOSED);
       closed.complete(null);

@@ -15,7 +15,7 @@ import lockstep.protocol.ServerMessage;
  * The client's session on one shard. It sends each request under one sequence number until the
  * shard answers. When the shard expires the session, this object opens another for later requests.
  */
-final class ClientSession {
+final class ClientSession implements Request.Holder {
   /**
    * How long the handler of a request that timed out waits for a definite answer to the abandon.
    */
@@ -26,21 +26,57 @@ final class ClientSession {
   /** For requests of the client's own whose result changes nothing. */
   static final ResultHandler IGNORING_HANDLER = ResultHandler.onCompletion(() -> {});
 
+  /** The route to the shard's leader. */
+  interface Transport {
+    boolean isConnected();
+
+    /** Looks for a connection, and makes the session attach once there is one. */
+    void connect();
+
+    void disconnect();
+
+    void send(ClientMessage message);
+
+    void sendAttach(long attachId, ClientMessage.SessionNonce nonce, long sessionId);
+
+    /** Reports that the leader has bound the session to the current connection. */
+    void handleAttached();
+
+    String describeTimeout(ClientCommand command);
+  }
+
+  /** The layers that keep state in the session. */
+  interface Listener {
+    /** Submits the requests that were put off, and that {@code operation} must follow. */
+    void prepareSubmission(Operation operation);
+
+    /** Precedes the numbering of the session's first request. */
+    void handleOpened(long takerEpoch);
+
+    void handleReattached(long takerEpoch);
+
+    /** The shard has forgotten the session. Requests that are submitted now go to the next one. */
+    void handleEnded();
+
+    /** Follows {@link #handleEnded} and the failures of the requests, if the shard ended it. */
+    void handleExpired();
+
+    /** Returns whether requests wait above the session, for which it delays its close. */
+    boolean hasQueuedRequests();
+  }
+
   private enum State {
     DETACHED,
     ATTACHING,
     ATTACHED
   }
 
-  private final ShardClient shard;
+  private final int shard;
+  private final Transport transport;
+  private final Listener listener;
   private final CommandQueue commands;
   private final ClientScheduler scheduler;
   private final RandomGenerator random;
-  final Takers takers;
-  final PutBarriers putBarriers;
-  final PendingPuts pendingPuts;
-  final QueuedCloses queuedCloses = new QueuedCloses(this);
-  final WatchSubscriptions watches;
 
   /** For each bundle, the request before which it was sent. The two are resent together. */
   private final Map<BundleId, Long> installSequences = new HashMap<>();
@@ -62,16 +98,19 @@ final class ClientSession {
   private boolean isCloseSent;
   private boolean areParkedRequestsAbandoned;
 
-  ClientSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
+  ClientSession(
+      int shard,
+      Transport transport,
+      Listener listener,
+      CommandQueue commands,
+      RandomGenerator random) {
     this.shard = shard;
+    this.transport = transport;
+    this.listener = listener;
     this.commands = commands;
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
-    this.pendingPuts = new PendingPuts(this, scheduler);
-    this.putBarriers = new PutBarriers(this, scheduler);
-    this.takers = new Takers(this, scheduler, commands.budget.deliveries);
-    this.watches = new WatchSubscriptions(this, scheduler, commands.budget);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -82,10 +121,6 @@ final class ClientSession {
     return id;
   }
 
-  RequestWindow getWindow() {
-    return window;
-  }
-
   boolean isClosing() {
     return isClosing;
   }
@@ -94,8 +129,14 @@ final class ClientSession {
     return window.getNextSequence();
   }
 
-  String describeTimeout(ClientCommand command) {
-    return shard.describeTimeout(command);
+  /** Returns a copy of the requests that have no sequence number, oldest first. */
+  List<Request> listUnsent() {
+    return window.listUnsent();
+  }
+
+  /** Returns the failure of a {@code command} that timed out before it could take effect. */
+  RequestFailure createTimeoutFailure(ClientCommand command) {
+    return RequestFailure.createUnavailable(transport.describeTimeout(command));
   }
 
   /** Returns whether the session exists on the shard, or is about to. */
@@ -103,18 +144,27 @@ final class ClientSession {
     return id != 0 || state != State.DETACHED || window.hasUnsent();
   }
 
+  boolean isAttached() {
+    return state == State.ATTACHED;
+  }
+
   boolean isReattaching() {
     return id != 0 && state != State.ATTACHED;
+  }
+
+  /** Messages of an earlier binding are dropped: the current one repeats them in order. */
+  boolean isAttachedAs(long sessionId) {
+    return state == State.ATTACHED && sessionId == id;
   }
 
   void submit(Request request) {
     if (isClosing && (isCloseSent || !isInUse())) {
       // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
-      request.fail(RequestFailure.CLIENT_CLOSED);
+      failUnsent(request, RequestFailure.CLIENT_CLOSED);
       return;
     }
-    takers.sendDemandBefore(request.operation);
-    request.session = this;
+    listener.prepareSubmission(request.getOperation());
+    request.setHolder(this);
     window.add(request);
     sendAdmissible();
   }
@@ -123,17 +173,38 @@ final class ClientSession {
   Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
     long timeoutNanos =
         deadline == ClientScheduler.NEVER ? deadline : deadline - scheduler.getTime();
-    Request request = new Request(commands, operation, null, timeoutNanos, handler);
+    Request request = new Request(commands, operation, timeoutNanos, handler);
     request.deadline = deadline;
     scheduler.registerDeadline(deadline);
     submit(request);
     return request;
   }
 
+  /** Submits an operation on state of the current session. It fails if that session ends first. */
+  Request submitBound(Operation operation, ResultHandler handler) {
+    Request request = new Request(commands, operation, ClientScheduler.NEVER, handler);
+    request.isBoundToSession = true;
+    submit(request);
+    return request;
+  }
+
+  @Override
+  public void removeRequest(Request request) {
+    window.removeUnsent(request);
+    request.handleRemoval();
+    sendAdmissible();
+  }
+
+  private static void failUnsent(Request request, RequestFailure failure) {
+    request.fail(failure);
+    request.handleRemoval();
+  }
+
   private void sendAdmissible() {
     if (state == State.ATTACHED) {
       Request request;
-      while (!isCloseSent && (request = window.admitNext()) != null) {
+      while (!isCloseSent && (request = window.pollSendable()) != null) {
+        request.handleNumbered(this, window.assignSequence(request));
         send(request);
       }
       if (isClosing) {
@@ -145,23 +216,24 @@ final class ClientSession {
   }
 
   private void send(Request request) {
-    if (request.bundle != null
-        && request.operation instanceof Operation.Transact transact
-        && transact.call().bundleId() != null) {
-      installBundle(transact.call().bundleId(), request.bundle, request.sequence);
+    Request.Bundle bundle = request.getBundle();
+    if (bundle != null) {
+      installBundle(bundle, request.getSequence());
     }
-    shard.send(
-        request.createMessage(shard.index, id, request.isAbandoned ? 0 : window.releasePrefix()));
+    transport.send(
+        request.isAbandoned()
+            ? new ClientMessage.Abandon(shard, request.getSequence())
+            : request.createMessage(shard, id, window.releasePrefix()));
   }
 
-  private void installBundle(BundleId bundleId, byte[] bundle, long sequence) {
-    Long installSequence = installSequences.get(bundleId);
+  private void installBundle(Request.Bundle bundle, long sequence) {
+    Long installSequence = installSequences.get(bundle.id());
     if (installSequence == null || installSequence == sequence) {
       if (installSequences.size() >= MAX_REMEMBERED_BUNDLES) {
         installSequences.clear();
       }
-      installSequences.put(bundleId, sequence);
-      shard.send(new ClientMessage.InstallBundle(shard.index, bundle));
+      installSequences.put(bundle.id(), sequence);
+      transport.send(new ClientMessage.InstallBundle(shard, bundle.content()));
     }
   }
 
@@ -185,64 +257,23 @@ final class ClientSession {
   /** Binds the session to the leader's connection, or does so when there is one. */
   void attach() {
     hasResentRequests = false;
-    if (!shard.isConnected()) {
-      shard.connect();
+    if (!transport.isConnected()) {
+      transport.connect();
       return;
     }
     state = State.ATTACHING;
-    shard.sendAttach(
-        new ClientMessage.Attach(
-            shard.index,
-            ++attachId,
-            nonce,
-            id,
-            shard.getAttachReceipt(),
-            takers.getLastDeliveryNumber(),
-            watches.listPositions()));
+    transport.sendAttach(++attachId, nonce, id);
   }
 
   void handleDisconnect() {
     state = State.DETACHED;
   }
 
-  /** Handles a message that arrived on the connection to the leader. */
-  void handleMessage(ServerMessage message) {
-    if (message instanceof ServerMessage.Reply reply) {
-      if (isAttachedAs(reply.sessionId())) {
-        handleReply(reply);
-      }
-    } else if (message instanceof ServerMessage.Delivered delivered) {
-      if (isAttachedAs(delivered.sessionId())) {
-        takers.handleDelivered(delivered);
-      }
-    } else if (message instanceof ServerMessage.WatchEvent event) {
-      if (isAttachedAs(event.sessionId())) {
-        watches.handleEvent(event);
-      }
-    } else if (message instanceof ServerMessage.ChannelDrained drained) {
-      if (isAttachedAs(drained.sessionId())) {
-        takers.handleDrained(drained);
-      }
-    } else if (message instanceof ServerMessage.TakerExpired expired) {
-      if (isAttachedAs(expired.sessionId())) {
-        takers.advanceEpoch(expired.takerEpoch());
-      }
-    } else if (message instanceof ServerMessage.Attached attached) {
-      handleAttached(attached);
-    } else if (message instanceof ServerMessage.Detached detached) {
-      handleDetached(detached);
-    } else if (message instanceof ServerMessage.SessionExpired expired) {
-      handleExpired(expired.sessionId());
-    }
-  }
-
-  /** Messages of an earlier binding are dropped: the current one repeats them in order. */
-  private boolean isAttachedAs(long sessionId) {
-    return state == State.ATTACHED && sessionId == id;
-  }
-
-  private void handleReply(ServerMessage.Reply reply) {
-    Request request = window.removeAnswered(reply.sequence(), reply.result());
+  void handleReply(ServerMessage.Reply reply) {
+    Request request =
+        isAttachedAs(reply.sessionId())
+            ? window.removeAnswered(reply.sequence(), reply.result())
+            : null;
     if (request == null) {
       return;
     }
@@ -250,34 +281,30 @@ final class ClientSession {
     if (window.isReleaseDue()) {
       sendRelease();
     }
-    Request precedingPut = request.getPrecedingPut();
-    if (!window.tryDeferRefused(request, reply.result(), scheduler)) {
-      window.endDeletedWrites(request, reply.result());
-      request.completeAfter(precedingPut, reply.result());
-    }
+    request.handleAnswer(reply.result());
     sendAdmissible();
   }
 
-  private void handleAttached(ServerMessage.Attached attached) {
+  void handleAttached(ServerMessage.Attached attached) {
     if (state != State.ATTACHING || attached.attachId() != attachId) {
       return;
     }
     state = State.ATTACHED;
     isCloseSent = false;
-    shard.handleAttached();
+    transport.handleAttached();
     if (!hasResentRequests) {
       resendRequests();
     }
     if (id == 0) {
       id = attached.sessionId();
-      takers.handleSessionOpened(attached.takerEpoch(), window.listUnsent());
+      listener.handleOpened(attached.takerEpoch());
     } else {
-      takers.handleReattached(attached.takerEpoch());
+      listener.handleReattached(attached.takerEpoch());
     }
     sendAdmissible();
   }
 
-  private void handleDetached(ServerMessage.Detached detached) {
+  void handleDetached(ServerMessage.Detached detached) {
     if (detached.missingBundle() != null) {
       installSequences.remove(detached.missingBundle());
     }
@@ -288,19 +315,25 @@ final class ClientSession {
     }
   }
 
-  private void handleExpired(long sessionId) {
+  void handleExpired(long sessionId) {
     if (sessionId != id || state == State.DETACHED) {
       return;
     }
     if (id == 0) {
-      shard.disconnect();
+      transport.disconnect();
       return;
     }
     RequestWindow expiredWindow = reset();
-    expiredWindow.listUnsent().forEach(this::carryOver);
-    String message = "the session on shard " + shard.index + " ended before the result arrived";
-    expiredWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(message));
-    watches.handleSessionExpired();
+    List<Request> unsent = expiredWindow.listUnsent();
+    // The handlers below may submit requests, which must follow these.
+    unsent.stream().filter(request -> !request.isBoundToSession).forEach(window::add);
+    unsent.removeIf(request -> !request.isBoundToSession);
+    failRequests(
+        expiredWindow,
+        unsent,
+        RequestFailure.createUnavailable(
+            "the session on shard " + shard + " ended before the result arrived"));
+    listener.handleExpired();
     sendAdmissible();
   }
 
@@ -312,37 +345,22 @@ final class ClientSession {
     id = 0;
     nonce = createNonce(random);
     installSequences.clear();
-    takers.handleSessionEnded();
     return oldWindow;
   }
 
-  /** Moves an unsent request to the next session, unless it refers to state of the last one. */
-  private void carryOver(Request request) {
-    if (request.operation instanceof Operation.AddDemand
-        || request.operation instanceof Operation.CancelDemand
-        || request.operation instanceof Operation.CancelReservation) {
-      request.fail(RequestFailure.createUnavailable("the session ended"));
-      return;
+  private void failRequests(RequestWindow oldWindow, List<Request> unsent, RequestFailure failure) {
+    listener.handleEnded();
+    for (Request request : oldWindow.getUnanswered()) {
+      request.failAsUnresolvable(failure.message());
+      request.handleRemoval();
     }
-    if (request.operation instanceof Operation.PutReserved put) {
-      request.operation = new Operation.PutReserved(put.channel(), 0, put.value());
-    } else if (request.operation instanceof Operation.PutAll put) {
-      request.operation = new Operation.PutAll(put.channel(), put.values(), 0);
-    }
-    window.add(request);
+    unsent.forEach(request -> failUnsent(request, failure));
   }
 
   private void sendRelease() {
     List<ClientMessage.SequenceRange> ranges = window.releaseAll();
     if (!ranges.isEmpty()) {
-      shard.send(new ClientMessage.Release(shard.index, ranges));
-    }
-  }
-
-  /** Tells the shard which watch events have arrived since the last call. */
-  void confirmWatchEvents() {
-    if (state == State.ATTACHED && !isClosing && watches.hasAdvanced()) {
-      shard.send(new ClientMessage.ConfirmEvents(shard.index, watches.takeAdvancedPositions()));
+      transport.send(new ClientMessage.Release(shard, ranges));
     }
   }
 
@@ -354,44 +372,12 @@ final class ClientSession {
     hasRecentReply = false;
   }
 
-  void cancel(Request request) {
-    if (request.sequence == 0) {
-      window.removeUnsent(request);
-      request.fail(RequestFailure.createUnavailable("the request was cancelled"));
-      sendAdmissible();
-    } else {
-      abandon(request);
-    }
-  }
-
-  /** Refuses the fail-fast requests that have not been sent. The others may have taken effect. */
-  void refuseUnsentRequests() {
-    for (Request request : window.listUnsent()) {
-      if (request.failsFast && shard.tryRefuse(request)) {
-        window.removeUnsent(request);
-      }
-    }
-  }
-
-  /** Removes and returns the unsent transactions that another shard can take. */
-  List<Request> removeMovableRequests() {
-    List<Request> requests =
-        window.listUnsent().stream()
-            .filter(request -> request.canUseAnyOrigin && !isClosing)
-            .toList();
-    requests.forEach(window::removeUnsent);
-    return requests;
-  }
-
-  boolean isAttached() {
-    return state == State.ATTACHED;
-  }
-
-  private void abandon(Request request) {
-    if (!request.isAbandoned) {
-      request.isAbandoned = true;
+  /** Asks the shard to end the numbered {@code request} without effect, if it still can. */
+  void abandon(Request request) {
+    if (!request.isAbandoned()) {
+      request.markAbandoned();
       if (state == State.ATTACHED || (state == State.ATTACHING && hasResentRequests)) {
-        shard.send(new ClientMessage.Abandon(shard.index, request.sequence));
+        transport.send(new ClientMessage.Abandon(shard, request.getSequence()));
       }
     }
   }
@@ -404,7 +390,7 @@ final class ClientSession {
         continue;
       }
       if (request.deadline <= now) {
-        boolean canAnswerSoon = !request.isAbandoned && state == State.ATTACHED;
+        boolean canAnswerSoon = !request.isAbandoned() && state == State.ATTACHED;
         abandon(request);
         if (!canAnswerSoon) {
           unknown.add(request);
@@ -414,30 +400,26 @@ final class ClientSession {
       }
       scheduler.registerDeadline(request.deadline);
     }
-    for (Request request : unsent) {
-      request.fail(RequestFailure.createUnavailable(shard.describeTimeout(request)));
-    }
-    for (Request request : unknown) {
-      request.failAsUnknown(shard.describeTimeout(request));
-    }
+    unsent.forEach(request -> failUnsent(request, createTimeoutFailure(request)));
+    unknown.forEach(request -> request.failAsUnknown(transport.describeTimeout(request)));
     sendAdmissible();
   }
 
-  /** Ends takes and watches, lets submitted requests finish, and then ends the session. */
-  void startClosing(RequestFailure failure) {
-    takers.failAll(failure);
-    watches.failAll(failure);
+  /** Lets submitted requests finish, and then ends the session. */
+  void startClosing() {
     isClosing = true;
     sendAdmissible();
   }
 
   private void continueClosing() {
-    if (window.hasUnsent() || isCloseSent) {
+    if (window.hasUnsent() || listener.hasQueuedRequests() || isCloseSent) {
       return;
     }
     if (!areParkedRequestsAbandoned) {
       areParkedRequestsAbandoned = true;
-      window.getUnanswered().stream().filter(request -> request.canPark).forEach(this::abandon);
+      window.getUnanswered().stream()
+          .filter(request -> request.getOperation().canPark())
+          .forEach(this::abandon);
     }
     if (window.getUnanswered().isEmpty()) {
       sendClose();
@@ -446,16 +428,15 @@ final class ClientSession {
 
   private void sendClose() {
     isCloseSent = true;
-    shard.send(new ClientMessage.CloseSession(shard.index));
+    transport.send(new ClientMessage.CloseSession(shard));
   }
 
-  /** Stops waiting for the shard, and fails every request. */
-  void finishClosing(RequestFailure failure) {
+  /** Stops waiting for the shard: gives up the session, and fails every request. */
+  void failAll(RequestFailure failure) {
     if (state == State.ATTACHED && !isCloseSent) {
       sendClose();
     }
-    RequestWindow closedWindow = reset();
-    closedWindow.listUnsent().forEach(request -> request.fail(failure));
-    closedWindow.getUnanswered().forEach(request -> request.failAsUnresolvable(failure.message()));
+    RequestWindow oldWindow = reset();
+    failRequests(oldWindow, oldWindow.listUnsent(), failure);
   }
 }

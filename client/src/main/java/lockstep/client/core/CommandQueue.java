@@ -96,7 +96,6 @@ final class CommandQueue {
   }
 
   void add(ClientCommand command) {
-    command.threadId = scheduler.loop.getCallingThreadId();
     ClientCommand previous;
     do {
       previous = newest.get();

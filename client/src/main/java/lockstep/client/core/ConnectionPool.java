@@ -30,6 +30,9 @@ final class ConnectionPool {
   /** The seeds that a new client tries at once, however many it has. */
   private static final int INITIAL_ATTEMPT_COUNT = 3;
 
+  /** Outlasts a replaced server that waits for a peer, and a reload of credentials. */
+  static final int LASTING_REFUSAL_TICK_COUNT = 10 * TICKS_PER_HEARTBEAT;
+
   /** Lane 0 is reserved for the servers' failure detectors. */
   private static final int LANE = 1;
 
@@ -62,6 +65,9 @@ final class ConnectionPool {
 
   /** Consecutive ticks that found no ready connection. */
   private int disconnectedTickCount;
+
+  /** Of those, the consecutive ticks at which a majority of the nodes had refused the client. */
+  private int refusedTickCount;
 
   private boolean isClosed;
 
@@ -126,6 +132,7 @@ final class ConnectionPool {
   void handleTick(boolean isHeartbeatDue) {
     gateways.handleTick();
     disconnectedTickCount = readyConnectionsByNode.isEmpty() ? disconnectedTickCount + 1 : 0;
+    refusedTickCount = isRefusedByMajority() ? refusedTickCount + 1 : 0;
     for (Dialer dialer : List.copyOf(dialersByAddress.values())) {
       dialer.handleTick(isHeartbeatDue);
     }
@@ -135,8 +142,40 @@ final class ConnectionPool {
     refresh();
   }
 
+  /** With a minority, the other nodes can still return and serve the client. */
+  private boolean isRefusedByMajority() {
+    if (hasConnection()) {
+      return false;
+    }
+    long refusalCount =
+        addressesByNode.values().stream()
+            .map(dialersByAddress::get)
+            .filter(dialer -> dialer != null && dialer.wasRefused)
+            .count();
+    return 2 * refusalCount > addressesByNode.size();
+  }
+
+  boolean hasConnection() {
+    return !readyConnectionsByNode.isEmpty();
+  }
+
+  /** Returns whether the servers run, and have kept refusing this client. */
+  boolean hasLastingRefusal() {
+    return refusedTickCount >= LASTING_REFUSAL_TICK_COUNT;
+  }
+
+  /** Tells why the client has no connection. */
+  String describeDisconnection() {
+    return isRefusedByMajority()
+        ? "the servers refuse this client: "
+            + describeErrors()
+            + "; connect a new client if they now belong to another cluster, or need another"
+            + " version or credential"
+        : "no server is reachable: " + describeErrors();
+  }
+
   /** Lists each server with its last error. */
-  String describeErrors() {
+  private String describeErrors() {
     return dialersByAddress.values().stream()
         .map(dialer -> dialer.address + " (" + dialer.lastError + ")")
         .collect(Collectors.joining(", "));
@@ -200,6 +239,7 @@ final class ConnectionPool {
     int unneededTickCount;
     long backoffNanos = MIN_BACKOFF_NANOS;
     String lastError = "no answer";
+    boolean wasRefused;
 
     /** Where a server last reached {@link #address}. Failed attempts alternate between the two. */
     @Nullable Address resolvedAddress;
@@ -309,6 +349,7 @@ final class ConnectionPool {
     public void handleClosed(ServerConnection closed, String reason) {
       connection = null;
       lastError = reason;
+      wasRefused = closed.isRefused();
       if (isReady) {
         isReady = false;
         readyConnectionsByNode.remove(closed.getNodeId());

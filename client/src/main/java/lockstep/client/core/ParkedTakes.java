@@ -82,8 +82,7 @@ final class ParkedTakes {
       NoticeRequest notice = new NoticeRequest(clauses.last().number);
       requests.add(notice);
       notice.request =
-          session.submitInternal(
-              new Operation.AwaitNotice(channel, 1), ClientScheduler.NEVER, notice);
+          takers.channels.submitInternal(new Operation.AwaitNotice(channel, 1), notice);
     }
     minUnusedCount = Math.min(minUnusedCount, countUnusedRequests());
     if (!isSweepScheduled && (clauses.isEmpty() || countUnusedRequests() > 0)) {
@@ -110,10 +109,7 @@ final class ParkedTakes {
 
   private void cancelRequests(int count) {
     for (int index = 0; index < count; index++) {
-      Request request = Objects.requireNonNull(requests.removeLast().request);
-      if (request.isHandlerPending()) {
-        session.cancel(request);
-      }
+      Objects.requireNonNull(requests.removeLast().request).cancelOnLoop();
     }
   }
 

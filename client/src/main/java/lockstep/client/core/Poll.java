@@ -23,12 +23,12 @@ final class Poll extends ClientCommand {
 
   @Override
   void start(Router router) {
-    ClientSession session = router.getShard(channel).getSession();
-    session.putBarriers.startInOrder(this, channel, () -> submit(session));
+    ShardSession session = router.getShard(channel).getSession();
+    session.channels.startInOrder(this, channel, () -> submit(session));
   }
 
-  private void submit(ClientSession session) {
-    session.submitInternal(
+  private void submit(ShardSession session) {
+    session.requests.submitInternal(
         new Operation.Poll(channel),
         deadline,
         new ResultHandler() {
@@ -44,7 +44,7 @@ final class Poll extends ClientCommand {
         });
   }
 
-  private void complete(ClientSession session, Result result) {
+  private void complete(ShardSession session, Result result) {
     if (result instanceof Result.Taken taken) {
       TakerEpoch epoch = session.takers.findEpoch(taken.delivery());
       if (epoch == null) {
@@ -62,7 +62,7 @@ final class Poll extends ClientCommand {
 
   /** Returns a resolution that is always {@link Result.NotApplied}: the caller gets no value. */
   private static CompletableFuture<Result> giveBackLateValue(
-      ClientSession session, CompletableFuture<Result> resolution) {
+      ShardSession session, CompletableFuture<Result> resolution) {
     return resolution.thenApply(
         result -> {
           if (result instanceof Result.Taken taken

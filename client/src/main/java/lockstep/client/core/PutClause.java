@@ -28,12 +28,12 @@ final class PutClause extends RemoteClause {
   }
 
   @Override
-  Cancellable startProbe(ClientSession session) {
+  Cancellable startProbe(ShardSession session) {
     return reserveRoom(/* isProbe= */ true);
   }
 
   @Override
-  void startParking(ClientSession session) {
+  void startParking(ShardSession session) {
     reserveRoom(/* isProbe= */ false);
   }
 

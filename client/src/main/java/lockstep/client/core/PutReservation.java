@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import java.util.Objects;
 import java.util.function.LongFunction;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -12,6 +11,7 @@ import lockstep.protocol.Result;
  */
 public final class PutReservation implements Cancellable {
   private final CommandQueue commands;
+  private final Router router;
   private final ObjectName channel;
   final Request request;
 
@@ -33,17 +33,18 @@ public final class PutReservation implements Cancellable {
 
   PutReservation(
       CommandQueue commands,
+      Router router,
       ObjectName channel,
       boolean canPark,
       long timeoutNanos,
       Handler handler) {
     this.commands = commands;
+    this.router = router;
     this.channel = channel;
     this.request =
-        new Request(
+        new ChannelWrite(
             commands,
             new Operation.Reserve(channel, canPark),
-            null,
             timeoutNanos,
             new ResultHandler() {
               @Override
@@ -58,6 +59,10 @@ public final class PutReservation implements Cancellable {
             });
   }
 
+  private ClientSession getSession() {
+    return router.getShard(channel).getSession().requests;
+  }
+
   private void reportFailure(RequestFailure failure, Handler handler) {
     if (failure.resolution() == null) {
       handler.handleFailure(failure);
@@ -68,7 +73,7 @@ public final class PutReservation implements Cancellable {
             .resolution()
             .thenRun(
                 () -> {
-                  sessionId = Objects.requireNonNull(request.session).getId();
+                  sessionId = getSession().getId();
                   release();
                 });
     handler.handleFailure(RequestFailure.createUnavailable(failure.message()));
@@ -79,7 +84,7 @@ public final class PutReservation implements Cancellable {
       handler.handleRefused(result);
       return;
     }
-    sessionId = Objects.requireNonNull(request.session).getId();
+    sessionId = getSession().getId();
     if (isEnded) {
       release();
       handler.handleFailure(RequestFailure.createUnavailable("the reservation was cancelled"));
@@ -90,7 +95,12 @@ public final class PutReservation implements Cancellable {
 
   /** Puts {@code value} in the reserved room; as an ordinary put if the reservation has ended. */
   public void put(byte[] value, ResultHandler handler) {
-    submit(sequence -> new Operation.PutReserved(channel, sequence, value), handler);
+    submit(
+        sequence ->
+            sequence == 0
+                ? new Operation.Put(channel, value)
+                : new Operation.PutReserved(channel, sequence, value),
+        handler);
   }
 
   /** Like {@link #put}. {@code putFactory} gets the reservation's sequence number, or 0. */
@@ -98,11 +108,9 @@ public final class PutReservation implements Cancellable {
     commands.add(
         new ClientCommand(ClientScheduler.NEVER) {
           @Override
-          void start(Router router) {
-            ClientSession session = router.getShard(channel).getSession();
-            long sequence = session.getId() == sessionId ? request.sequence : 0;
+          void start(Router unused) {
             isEnded = true;
-            session.submitInternal(putFactory.apply(sequence), ClientScheduler.NEVER, handler);
+            putInReservedRoom(putFactory, handler);
           }
 
           @Override
@@ -110,6 +118,42 @@ public final class PutReservation implements Cancellable {
             commands.complete(this, () -> handler.handleFailure(failure));
           }
         });
+  }
+
+  /** The reservation has followed the earlier puts, so this put need not join their queue. */
+  private void putInReservedRoom(LongFunction<Operation> putFactory, ResultHandler handler) {
+    Runnable putWithoutRoom =
+        () -> {
+          release();
+          router.submitRequest(
+              new ChannelWrite(commands, putFactory.apply(0), ClientScheduler.NEVER, handler));
+        };
+    if (!isHeld()) {
+      putWithoutRoom.run();
+      return;
+    }
+    getSession()
+        .submitBound(
+            putFactory.apply(request.getSequence()),
+            new ResultHandler() {
+              @Override
+              public void handleResult(Result result) {
+                if (result.isRefusal()) {
+                  putWithoutRoom.run();
+                } else {
+                  handler.handleResult(result);
+                }
+              }
+
+              @Override
+              public void handleFailure(RequestFailure failure) {
+                if (failure.resolution() == null && !router.isClosing()) {
+                  putWithoutRoom.run();
+                } else {
+                  handler.handleFailure(failure);
+                }
+              }
+            });
   }
 
   /** Gives the room back, or stops waiting for it. */
@@ -124,18 +168,18 @@ public final class PutReservation implements Cancellable {
         });
   }
 
+  private boolean isHeld() {
+    return sessionId != 0 && sessionId == getSession().getId();
+  }
+
   private void release() {
-    ClientSession session = request.session;
-    if (session == null) {
-      return;
-    }
     if (request.isHandlerPending()) {
-      session.cancel(request);
-    } else if (sessionId != 0 && sessionId == session.getId()) {
-      session.submitInternal(
-          new Operation.CancelReservation(channel, request.sequence),
-          ClientScheduler.NEVER,
-          ClientSession.IGNORING_HANDLER);
+      request.cancelOnLoop();
+    } else if (isHeld()) {
+      getSession()
+          .submitBound(
+              new Operation.CancelReservation(channel, request.getSequence()),
+              ClientSession.IGNORING_HANDLER);
     }
   }
 }

@@ -36,9 +36,9 @@ abstract class RemoteClause {
   }
 
   /** Leads to {@link Selection#resume} or a win. Returns the request if it can be cancelled. */
-  abstract @Nullable Cancellable startProbe(ClientSession session);
+  abstract @Nullable Cancellable startProbe(ShardSession session);
 
-  abstract void startParking(ClientSession session);
+  abstract void startParking(ShardSession session);
 
   /** Implements {@link Selection.Clause#start}. */
   final boolean start() {
@@ -81,7 +81,7 @@ abstract class RemoteClause {
   }
 
   private boolean shouldSkipProbe(ShardClient shard) {
-    return !shard.getSession().isAttached()
+    return !shard.getSession().requests.isAttached()
         && (selection.mode == Selection.Mode.UNORDERED || shard.isKnownUnreachable());
   }
 

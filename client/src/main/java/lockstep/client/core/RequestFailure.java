@@ -25,6 +25,8 @@ public record RequestFailure(
     LIMIT_EXCEEDED,
     /** Definitely not applied: a fail-fast operation needs a shard that has no leader. */
     SHARD_UNREACHABLE,
+    /** Definitely not applied: the servers keep refusing this client, so waiting is futile. */
+    CLIENT_REFUSED,
     OUTCOME_UNKNOWN
   }
 

@@ -3,15 +3,11 @@ package lockstep.client.core;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.protocol.ClientMessage.SequenceRange;
-import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +21,19 @@ final class RequestWindow {
 
   static final int MAX_UNANSWERED_COUNT = Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
 
-  /** Like {@link ParkingQueue#MAX_BYTES}, for the count of requests. */
-  private static final int MAX_COUNT_FOR_TRANSACTION = MAX_UNANSWERED_COUNT / 16 * 15;
+  // Requests that can wait on the shard stay below these, so that those which end the wait fit.
+  private static final int MAX_YIELDING_COUNT = MAX_UNANSWERED_COUNT / 16 * 15;
+  static final int MAX_YIELDING_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 16 * 15;
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
-  /**
-   * Any transaction may turn out to wait for room in a channel. These would take the last of the
-   * window, which takes and acknowledgements need to make that room.
-   */
-  private final ArrayDeque<Request> heldTransactions = new ArrayDeque<>(0);
-
-  private int unansweredTransactionCount;
-
-  /** Its requests are older than those of {@link #waiting}. */
-  private final ParkingQueue parkingQueue = new ParkingQueue();
-
-  private final DeferredWrites deferredWrites = new DeferredWrites(waiting);
+  /** Requests that {@link Request#yieldsWindow yield}. They are older than {@link #waiting}. */
+  private final ArrayDeque<Request> yielded = new ArrayDeque<>(0);
 
   /** In sequence order. */
   private final Map<Long, Request> unanswered = new LinkedHashMap<>();
 
-  private long submissionCount;
+  private int unansweredYieldingCount;
   private long nextSequence = 1;
   private long lowestUnanswered = 1;
   private long highestAnswered;
@@ -59,103 +46,39 @@ final class RequestWindow {
   }
 
   void add(Request request) {
-    request.submissionNumber = submissionCount++;
     waiting.add(request);
   }
 
-  /** Numbers and returns the next request that may be sent, or returns null. */
-  @Nullable Request admitNext() {
+  /** Removes and returns the next request that may be numbered, or returns null. */
+  @Nullable Request pollSendable() {
     if (unanswered.size() >= MAX_UNANSWERED_COUNT
         || unansweredBytes >= Limits.MAX_UNANSWERED_REQUEST_BYTES) {
       return null;
     }
-    if (!heldTransactions.isEmpty() && hasRoomForTransaction(heldTransactions.element())) {
-      return assignSequence(heldTransactions.remove());
+    if (!yielded.isEmpty() && hasCapacityForYielding(yielded.element())) {
+      return yielded.remove();
     }
-    Request request = parkingQueue.poll();
-    if (request != null) {
-      return assignSequence(request);
+    Request request;
+    while ((request = waiting.poll()) != null
+        && request.yieldsWindow()
+        && !(yielded.isEmpty() && hasCapacityForYielding(request))) {
+      yielded.add(request);
     }
-    while ((request = waiting.poll()) != null) {
-      if (!deferredWrites.tryDefer(request)
-          && !parkingQueue.tryAdd(request)
-          && !tryHoldTransaction(request)) {
-        return assignSequence(request);
-      }
-    }
-    return null;
-  }
-
-  private static boolean canBeHeld(Request request) {
-    return request.operation instanceof Operation.Transact transact
-        && transact.deliveries().isEmpty()
-        && (transact.putChannels().isEmpty() || transact.isOrdered());
-  }
-
-  private boolean hasRoomForTransaction(Request request) {
-    return unansweredTransactionCount == 0
-        || (unanswered.size() < MAX_COUNT_FOR_TRANSACTION
-            && unansweredBytes + request.encodedBytes < ParkingQueue.MAX_BYTES);
-  }
-
-  private boolean tryHoldTransaction(Request request) {
-    return canBeHeld(request)
-        && (!heldTransactions.isEmpty() || !hasRoomForTransaction(request))
-        && heldTransactions.add(request);
-  }
-
-  @Nullable Request findQueuedWrite(ObjectName channel, long threadId) {
-    return parkingQueue.findQueuedWrite(channel, threadId);
-  }
-
-  /** Returns whether {@code write} is the last one of its thread in the {@link ParkingQueue}. */
-  boolean isLastQueuedWrite(Request write) {
-    return write.equals(findQueuedWrite(write.getChannel(), write.threadId));
-  }
-
-  /** Returns the sequence number of the oldest unanswered write to {@code channel}, or 0. */
-  long findOldestUnansweredWrite(ObjectName channel) {
-    return unanswered.values().stream()
-        .filter(request -> isWriteTo(channel, request))
-        .mapToLong(request -> request.sequence)
-        .findFirst()
-        .orElse(0);
-  }
-
-  private static boolean isWriteTo(ObjectName channel, Request request) {
-    return request.operation instanceof Operation.ChannelOperation operation
-        && DeferredWrites.isWrite(operation)
-        && operation.channel().equals(channel);
-  }
-
-  /**
-   * If the {@code answered} request is a deletion, ends the unsent writes that it has overtaken.
-   */
-  void endDeletedWrites(Request answered, Result answer) {
-    if (answered.operation instanceof Operation.DeleteChannel deletion
-        && answer instanceof Result.Done
-        && hasUnsent()) {
-      Result result =
-          new Result.Failed(
-              FailureKind.NOT_FOUND, "channel " + deletion.channel() + " was deleted");
-      for (Request request : listUnsent()) {
-        if (request.submissionNumber < answered.submissionNumber
-            && isWriteTo(deletion.channel(), request)) {
-          removeUnsent(request);
-          request.complete(result);
-        }
-      }
-    }
-  }
-
-  private Request assignSequence(Request request) {
-    unansweredTransactionCount += canBeHeld(request) ? 1 : 0;
-    request.sequence = nextSequence++;
-    unanswered.put(request.sequence, request);
-    deferredWrites.recordSent(request);
-    unansweredBytes += request.encodedBytes;
-    parkingQueue.countUnanswered(request, 1);
     return request;
+  }
+
+  private boolean hasCapacityForYielding(Request request) {
+    return unansweredYieldingCount == 0
+        || (unanswered.size() < MAX_YIELDING_COUNT
+            && unansweredBytes + request.getEncodedBytes() < MAX_YIELDING_BYTES);
+  }
+
+  /** Counts {@code request} as unanswered, and returns its sequence number. */
+  long assignSequence(Request request) {
+    unansweredYieldingCount += request.yieldsWindow() ? 1 : 0;
+    unansweredBytes += request.getEncodedBytes();
+    unanswered.put(nextSequence, request);
+    return nextSequence++;
   }
 
   /** Removes and returns the request that {@code result} answers; null for a duplicate answer. */
@@ -169,22 +92,11 @@ final class RequestWindow {
           unanswered.isEmpty() ? nextSequence : unanswered.keySet().iterator().next();
     }
     highestAnswered = Math.max(highestAnswered, sequence);
-    unansweredBytes -= request.encodedBytes;
-    parkingQueue.countUnanswered(request, -1);
-    unansweredTransactionCount -= canBeHeld(request) ? 1 : 0;
+    unansweredBytes -= request.getEncodedBytes();
+    unansweredYieldingCount -= request.yieldsWindow() ? 1 : 0;
     retainedCount++;
     retainedBytes += result.countPayloadBytes();
     return request;
-  }
-
-  /** Returns whether the answered {@code request} is a refused write that will be sent again. */
-  boolean tryDeferRefused(Request request, Result result, ClientScheduler scheduler) {
-    if (!deferredWrites.handleResult(request, result, scheduler)) {
-      return false;
-    }
-    parkingQueue.removeWritesIf(
-        ((Operation.ChannelOperation) request.operation).channel(), deferredWrites::tryDefer);
-    return true;
   }
 
   /** Returns the {@code releaseBelow} of a request that is about to be sent. */
@@ -224,10 +136,7 @@ final class RequestWindow {
   }
 
   boolean hasUnsent() {
-    return !waiting.isEmpty()
-        || !heldTransactions.isEmpty()
-        || !parkingQueue.isEmpty()
-        || deferredWrites.hasSuspendedChannels();
+    return !waiting.isEmpty() || !yielded.isEmpty();
   }
 
   /** Returns a view, in sequence order. */
@@ -237,18 +146,13 @@ final class RequestWindow {
 
   /** Returns a copy of the requests that have no sequence number, oldest first. */
   List<Request> listUnsent() {
-    List<Request> unsent = new ArrayList<>(parkingQueue.listRequests());
+    List<Request> unsent = new ArrayList<>(yielded);
     unsent.addAll(waiting);
-    unsent.addAll(heldTransactions);
-    unsent.addAll(deferredWrites.listRequests());
-    unsent.sort(Comparator.comparingLong(request -> request.submissionNumber));
     return unsent;
   }
 
   void removeUnsent(Request request) {
-    if (!parkingQueue.remove(request)
-        && !deferredWrites.remove(request)
-        && !heldTransactions.remove(request)) {
+    if (!(request.yieldsWindow() && yielded.remove(request))) {
       waiting.remove(request);
     }
   }
@@ -256,10 +160,8 @@ final class RequestWindow {
   /** Removes and returns the unsent requests whose deadline has passed. */
   List<Request> removeExpiredUnsent(ClientScheduler scheduler, long now) {
     List<Request> expired = new ArrayList<>();
-    parkingQueue.removeExpired(scheduler, now, expired);
-    scheduler.removeExpired(heldTransactions, now, expired);
+    scheduler.removeExpired(yielded, now, expired);
     scheduler.removeExpired(waiting, now, expired);
-    deferredWrites.scanDeadlines(scheduler, now, expired);
     return expired;
   }
 }

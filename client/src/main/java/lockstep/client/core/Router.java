@@ -26,6 +26,8 @@ final class Router implements ConnectionPool.Listener {
   /** The shard that gets transactions with no predicted key, while it is reachable. */
   private int defaultShardIndex;
 
+  private boolean isClosing;
+
   /** {@code progressListener} runs when a connection is ready, a read ends or a session ends. */
   Router(
       CommandQueue commands,
@@ -39,13 +41,22 @@ final class Router implements ConnectionPool.Listener {
     this.pool = new ConnectionPool(commands.scheduler.loop, network, seeds, random, this);
   }
 
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  void startClosing(RequestFailure failure) {
+    isClosing = true;
+    forEachSession(session -> session.startClosing(failure));
+  }
+
   List<ShardClient> getShards() {
     return shards;
   }
 
-  void forEachSession(Consumer<ClientSession> action) {
+  void forEachSession(Consumer<ShardSession> action) {
     for (ShardClient shard : shards) {
-      ClientSession session = shard.findSession();
+      ShardSession session = shard.findSession();
       if (session != null) {
         action.accept(session);
       }
@@ -56,22 +67,25 @@ final class Router implements ConnectionPool.Listener {
     return shards.get(name.getShard(shards.size()));
   }
 
-  ShardClient selectShard(Operation operation) {
-    if (operation instanceof Operation.Transact transact) {
-      return selectOrigin(transact);
-    } else if (operation instanceof Operation.ChannelOperation channelOperation) {
-      return getShard(channelOperation.channel());
-    } else if (operation instanceof Operation.Watch watch) {
-      return getShard(watch.name());
+  /** Submits an operation other than a transaction. */
+  void submitRequest(Request request) {
+    Operation operation = request.getOperation();
+    if (operation instanceof Operation.ChannelOperation use) {
+      getShard(use.channel()).getSession().channels.submit(use.channel(), request);
+    } else {
+      ObjectName name =
+          operation instanceof Operation.Watch watch
+              ? watch.name()
+              : ((Operation.Unwatch) operation).name();
+      getShard(name).getSession().requests.submit(request);
     }
-    return getShard(((Operation.Unwatch) operation).name());
   }
 
   /**
    * A channel's shard gets the request only if no atom or ref is predicted: it is a hot spot
    * already.
    */
-  private ShardClient selectOrigin(Operation.Transact transact) {
+  ShardClient selectOrigin(Operation.Transact transact) {
     List<ObjectName> keys = transact.keys();
     if (!keys.isEmpty()) {
       ShardClient hinted = getShard(originHints.selectKey(transact.call().bundleId(), keys));
@@ -108,9 +122,14 @@ final class Router implements ConnectionPool.Listener {
   /** Moves the transactions that have not been sent away from the shards with an outage. */
   void rerouteTransactions() {
     for (ShardClient shard : shards) {
-      ClientSession session = shard.findSession();
-      if (session != null && shard.hasOutage()) {
-        session.removeMovableRequests().forEach(request -> request.start(this));
+      ShardSession session = shard.findSession();
+      if (session != null && shard.hasOutage() && !isClosing) {
+        for (CallRequest request : session.listUnsentCalls()) {
+          if (request.canUseAnyOrigin && request.isUnsent()) {
+            request.leaveHolder();
+            request.submitToShard();
+          }
+        }
       }
     }
   }

@@ -55,6 +55,7 @@ final class ServerConnection implements ConnectionHandler {
   private GatewayStatus status = new GatewayStatus(false, List.of(), false);
   private int silentTickCount;
   private long lastQueuedBytes;
+  private boolean isRefused;
   private boolean isClosed;
 
   ServerConnection(EventLoop loop, long expectedClusterId, Listener listener) {
@@ -69,6 +70,11 @@ final class ServerConnection implements ConnectionHandler {
 
   GatewayStatus getStatus() {
     return status;
+  }
+
+  /** Returns whether the server answered, and one side did not accept the other. */
+  boolean isRefused() {
+    return isRefused;
   }
 
   boolean isSuspect() {
@@ -141,9 +147,11 @@ final class ServerConnection implements ConnectionHandler {
         server = accepted;
         routes = new ShardRoute[accepted.shardCount()];
       } else {
+        isRefused = true;
         close(objection);
       }
     } else {
+      isRefused = true;
       close(((HandshakeReply.Refused) reply).reason());
     }
   }
@@ -164,6 +172,11 @@ final class ServerConnection implements ConnectionHandler {
         && (isHeartbeatDue || silentTickCount == SUSPECT_TICK_COUNT - 1)) {
       readyWindow.sendHeartbeat();
     }
+  }
+
+  @Override
+  public void handleTlsRefusal() {
+    isRefused = true;
   }
 
   @Override

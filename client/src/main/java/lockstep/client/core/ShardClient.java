@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the server that carries one shard's reads and session, and sends them again on a change.
  */
-final class ShardClient {
+final class ShardClient implements ClientSession.Transport {
   private static final int MAX_UNANSWERED_READS = 4096;
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
@@ -50,7 +50,7 @@ final class ShardClient {
   /** The connection in use; null while no server reaches the leader, and after a refusal. */
   private @Nullable ServerConnection connection;
 
-  private @Nullable ClientSession session;
+  private @Nullable ShardSession session;
 
   /** Why the leader refused the last attach, until it accepts one. */
   private @Nullable String attachRefusal;
@@ -79,28 +79,25 @@ final class ShardClient {
     this.random = random;
   }
 
-  ClientSession getSession() {
+  ShardSession getSession() {
     if (session == null) {
-      session = new ClientSession(this, commands, random);
+      session = new ShardSession(this, commands, random);
     }
     return session;
   }
 
-  @Nullable ClientSession findSession() {
+  @Nullable ShardSession findSession() {
     return session;
   }
 
-  CommitReceipt getAttachReceipt() {
-    return attachReceipt;
-  }
-
-  boolean isConnected() {
+  @Override
+  public boolean isConnected() {
     return connection != null;
   }
 
   /** Returns whether the shard has reads to answer or a session to keep alive. */
   boolean isInUse() {
-    return !unansweredReads.isEmpty() || (session != null && session.isInUse());
+    return !unansweredReads.isEmpty() || (session != null && session.requests.isInUse());
   }
 
   /** Returns whether the leader is likely to answer. */
@@ -124,12 +121,22 @@ final class ShardClient {
     return isRetryScheduled && retryDelayNanos >= SEARCH_DELAY_NANOS;
   }
 
-  void sendAttach(ClientMessage.Attach attach) {
+  @Override
+  public void sendAttach(long attachId, ClientMessage.SessionNonce nonce, long sessionId) {
     boundConnections.add(connection);
-    send(attach);
+    send(
+        new ClientMessage.Attach(
+            index,
+            attachId,
+            nonce,
+            sessionId,
+            attachReceipt,
+            getSession().takers.getLastDeliveryNumber(),
+            getSession().watches.listPositions()));
   }
 
-  void send(ClientMessage message) {
+  @Override
+  public void send(ClientMessage message) {
     Objects.requireNonNull(connection, "connection").send(message);
   }
 
@@ -150,7 +157,8 @@ final class ShardClient {
   }
 
   /** Moves to the best connection, unless a refusal delays that or nothing needs one. */
-  void connect() {
+  @Override
+  public void connect() {
     if (isRefused || (connection == null && !isInUse() && !hasFailedFast)) {
       return;
     }
@@ -169,18 +177,19 @@ final class ShardClient {
   }
 
   private void resendMessages() {
-    if (session != null && session.isInUse()) {
+    if (session != null && session.requests.isInUse()) {
       if (isRetrying) {
-        session.attach();
+        session.requests.attach();
       } else {
-        session.attachAndResend();
+        session.requests.attachAndResend();
       }
     }
     unansweredReads.forEach(this::sendRead);
   }
 
   /** Stops using the current connection, which has refused a message, until after a delay. */
-  void disconnect() {
+  @Override
+  public void disconnect() {
     if (connection != null) {
       dropConnection();
       scheduleRetry();
@@ -190,7 +199,7 @@ final class ShardClient {
 
   private void dropConnection() {
     if (connection != null && session != null) {
-      session.handleDisconnect();
+      session.requests.handleDisconnect();
     }
     connection = null;
   }
@@ -241,7 +250,11 @@ final class ShardClient {
       waitingReads.removeIf(read -> read.failsFast && tryRefuse(read));
       sendWaitingReads();
       if (session != null) {
-        session.refuseUnsentRequests();
+        for (CallRequest request : session.listUnsentCalls()) {
+          if (request.failsFast && request.isUnsent() && tryRefuse(request)) {
+            request.leaveHolder();
+          }
+        }
       }
     }
   }
@@ -273,11 +286,12 @@ final class ShardClient {
     return !shards.isEmpty()
         && shards.size() < pool.getShardCount()
         && shards.contains(index)
-        && (session == null || !session.isAttached());
+        && (session == null || !session.requests.isAttached());
   }
 
   /** Reports that the leader has bound the session to the current connection. */
-  void handleAttached() {
+  @Override
+  public void handleAttached() {
     boundConnections.removeIf(bound -> !bound.equals(connection));
     resetRetryDelay();
   }
@@ -330,7 +344,7 @@ final class ShardClient {
     if (receipt.isLaterThan(latestReceipt)) {
       latestReceipt = receipt;
     }
-    if (session == null || !session.isReattaching()) {
+    if (session == null || !session.requests.isReattaching()) {
       attachReceipt = latestReceipt;
     }
   }
@@ -394,8 +408,11 @@ final class ShardClient {
     }
   }
 
-  String describeTimeout(ClientCommand command) {
-    if (attachRefusal != null) {
+  @Override
+  public String describeTimeout(ClientCommand command) {
+    if (!pool.hasConnection()) {
+      return command.describeTimeout() + ": " + pool.describeDisconnection();
+    } else if (attachRefusal != null) {
       return command.describeTimeout() + ": " + attachRefusal;
     }
     String state =
@@ -405,13 +422,14 @@ final class ShardClient {
     return command.describeTimeout() + ": shard " + index + state;
   }
 
-  void finishClosing(RequestFailure failure) {
-    unansweredReads.values().forEach(read -> read.fail(failure));
-    waitingReads.forEach(read -> read.fail(failure));
+  void failRequests(RequestFailure failure) {
+    List<Query> reads = new ArrayList<>(unansweredReads.values());
+    reads.addAll(waitingReads);
     unansweredReads.clear();
     waitingReads.clear();
+    reads.forEach(read -> read.fail(failure));
     if (session != null) {
-      session.finishClosing(failure);
+      session.failRequests(failure);
     }
   }
 }

@@ -40,12 +40,12 @@ final class Take extends ClientCommand implements Cancellable {
 
   @Override
   void start(Router router) {
-    ClientSession session = router.getShard(channel).getSession();
-    session.putBarriers.startInOrder(this, channel, () -> joinTakers(session));
+    ShardSession session = router.getShard(channel).getSession();
+    session.channels.startInOrder(this, channel, () -> joinTakers(session));
   }
 
-  private void joinTakers(ClientSession session) {
-    if (session.isClosing()) {
+  private void joinTakers(ShardSession session) {
+    if (session.requests.isClosing()) {
       fail(RequestFailure.CLIENT_CLOSED);
     } else if (state == State.STARTING) {
       state = State.WAITING;

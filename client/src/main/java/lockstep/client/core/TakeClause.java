@@ -28,10 +28,10 @@ final class TakeClause extends RemoteClause {
   }
 
   @Override
-  @Nullable Cancellable startProbe(ClientSession session) {
+  @Nullable Cancellable startProbe(ShardSession session) {
     if (selection.mode == Selection.Mode.UNORDERED && session.takers.wasEmpty(channel)) {
       selection.resume();
-    } else if (session.isAttached()) {
+    } else if (session.requests.isAttached()) {
       startFirstPoll();
     } else {
       return awaitSession(session);
@@ -40,8 +40,8 @@ final class TakeClause extends RemoteClause {
   }
 
   /** A poll that waits for a leader would hold up the other clauses, so this has no effect. */
-  private Cancellable awaitSession(ClientSession session) {
-    return session.submitInternal(
+  private Cancellable awaitSession(ShardSession session) {
+    return session.requests.submitInternal(
         new Operation.ReduceNotices(channel, 0),
         ClientScheduler.computeDeadline(commands.scheduler.getTime(), timeoutNanos),
         new ResultHandler() {
@@ -55,7 +55,10 @@ final class TakeClause extends RemoteClause {
           @Override
           public void handleFailure(RequestFailure failure) {
             if (tryFinishProbe()) {
-              handleProbeFailure(RequestFailure.createUnavailable(failure.message()));
+              handleProbeFailure(
+                  failure.resolution() == null
+                      ? failure
+                      : RequestFailure.createUnavailable(failure.message()));
             }
           }
         });
@@ -66,7 +69,7 @@ final class TakeClause extends RemoteClause {
   }
 
   @Override
-  void startParking(ClientSession session) {
+  void startParking(ShardSession session) {
     session.takers.park(this);
   }
 

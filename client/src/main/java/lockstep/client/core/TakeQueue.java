@@ -77,6 +77,11 @@ final class TakeQueue {
     return state == State.ACTIVE && requestedTakes.isEmpty() && unrequestedTakes.isEmpty();
   }
 
+  /** Returns whether takes wait for the end of a reset to submit their demand. */
+  boolean delaysDemand() {
+    return state != State.ACTIVE && !(requestedTakes.isEmpty() && unrequestedTakes.isEmpty());
+  }
+
   void add(Take take) {
     take.firstSequence = session.getNextSequence();
     unrequestedTakes.add(take);
@@ -93,12 +98,12 @@ final class TakeQueue {
     } else if (request.isUnsent()) {
       requestedTakes.remove(take);
       take.complete(TakeHandler::handleEmpty);
-      Operation.AddDemand demand = (Operation.AddDemand) request.operation;
+      Operation.AddDemand demand = (Operation.AddDemand) request.getOperation();
       if (demand.count() == 1) {
-        session.cancel(request);
+        request.cancelOnLoop();
       } else {
-        request.operation =
-            new Operation.AddDemand(channel, demand.takerEpoch(), demand.count() - 1);
+        request.setOperation(
+            new Operation.AddDemand(channel, demand.takerEpoch(), demand.count() - 1));
       }
     } else {
       take.state = Take.State.CANCELLED;
@@ -189,10 +194,8 @@ final class TakeQueue {
     budgetDeadline = ClientScheduler.NEVER;
     DemandHandler handler = new DemandHandler();
     handler.request =
-        session.submitInternal(
-            new Operation.AddDemand(channel, takers.getEpochNumber(), count),
-            ClientScheduler.NEVER,
-            handler);
+        session.submitBound(
+            new Operation.AddDemand(channel, takers.getEpochNumber(), count), handler);
     for (int index = 0; index < count; index++) {
       Take take = unrequestedTakes.remove();
       take.demandRequest = handler.request;
@@ -244,9 +247,8 @@ final class TakeQueue {
     }
     List<Take> takes = new ArrayList<>(run);
     run.clear();
-    session.submitInternal(
+    session.submitBound(
         new Operation.ReduceDemand(channel, takes.size(), 0),
-        ClientScheduler.NEVER,
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
@@ -269,7 +271,7 @@ final class TakeQueue {
       }
       takers.markChanged(this);
     } else {
-      // The channel was deleted or is a promise, or the request was for an earlier session.
+      // The channel was deleted or is a promise.
       startReset();
     }
   }
@@ -287,13 +289,13 @@ final class TakeQueue {
   private void startReset() {
     if (state == State.ACTIVE) {
       state = State.RESETTING;
-      session.submitInternal(
+      session.submitBound(
           new Operation.CancelDemand(channel),
-          ClientScheduler.NEVER,
           ResultHandler.onCompletion(
               () -> {
                 state = State.ACTIVE;
                 resetDemand();
+                takers.channels.resumeWrites(channel);
               }));
     }
   }

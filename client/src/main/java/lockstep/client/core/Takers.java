@@ -20,6 +20,7 @@ final class Takers {
   private static final long UNKNOWN_EPOCH = -1;
 
   final ClientSession session;
+  final ChannelQueues channels;
   final ClientMemoryBudget.Share memory;
   final ClientScheduler scheduler;
   private final Map<ObjectName, TakeQueue> queues = new LinkedHashMap<>();
@@ -35,9 +36,14 @@ final class Takers {
   private long parkedClauseCount;
   private boolean isSendingDemand;
 
-  Takers(ClientSession session, ClientScheduler scheduler, ClientMemoryBudget.Share memory) {
+  Takers(
+      ClientSession session,
+      ChannelQueues channels,
+      ClientScheduler scheduler,
+      ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.session = session;
+    this.channels = channels;
     this.scheduler = scheduler;
   }
 
@@ -88,6 +94,11 @@ final class Takers {
   boolean wasEmpty(ObjectName channel) {
     ParkedTakes parked = parkedTakes.get(channel);
     return parked != null && parked.wasEmpty;
+  }
+
+  boolean isDemandDelayed(ObjectName channel) {
+    TakeQueue queue = queues.isEmpty() ? null : queues.get(channel);
+    return queue != null && queue.delaysDemand();
   }
 
   void markChanged(TakeQueue queue) {
@@ -184,8 +195,9 @@ final class Takers {
   void handleSessionOpened(long epochNumber, List<Request> unsentRequests) {
     epoch = new TakerEpoch(epochNumber);
     for (Request request : unsentRequests) {
-      if (request.operation instanceof Operation.AddDemand demand) {
-        request.operation = new Operation.AddDemand(demand.channel(), epochNumber, demand.count());
+      if (request.getOperation() instanceof Operation.AddDemand demand) {
+        request.setOperation(
+            new Operation.AddDemand(demand.channel(), epochNumber, demand.count()));
       }
     }
   }

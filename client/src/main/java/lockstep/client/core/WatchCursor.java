@@ -107,6 +107,10 @@ final class WatchCursor extends ClientCommand implements Cancellable {
 
   @Override
   void fail(RequestFailure failure) {
+    if (hasStarted() && failure.kind() == RequestFailure.Kind.CLIENT_REFUSED) {
+      // No caller waits for a watch that has started.
+      reportSuspension(failure);
+    }
     commands.complete(this, () -> handler.handleFailure(failure));
   }
 }

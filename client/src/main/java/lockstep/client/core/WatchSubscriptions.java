@@ -76,7 +76,7 @@ final class WatchSubscriptions {
           Math.max(0, watch.deadline - scheduler.getTime()),
           () -> {
             if (!watch.hasStarted() && remove(watch)) {
-              watch.fail(RequestFailure.createUnavailable(session.describeTimeout(watch)));
+              watch.fail(session.createTimeoutFailure(watch));
             }
           });
     }
@@ -91,7 +91,7 @@ final class WatchSubscriptions {
           Math.max(0, barrier.deadline - scheduler.getTime()),
           () -> {
             if (subscription.barriers.remove(barrier)) {
-              barrier.fail(RequestFailure.createUnavailable(session.describeTimeout(barrier)));
+              barrier.fail(session.createTimeoutFailure(barrier));
             }
           });
     }

@@ -1,11 +1,9 @@
 package lockstep.client.runtime;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.client.core.Cancellable;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
-import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -44,21 +42,6 @@ final class InterruptibleRequest implements ResultHandler {
   @Override
   public boolean areKeysPredicted() {
     return handler.areKeysPredicted();
-  }
-
-  @Override
-  public @Nullable List<ObjectName> getPutChannels() {
-    return handler.getPutChannels();
-  }
-
-  @Override
-  public List<ObjectName> getCapturedChannels() {
-    return handler.getCapturedChannels();
-  }
-
-  @Override
-  public long getCallerThreadId() {
-    return handler.getCallerThreadId();
   }
 
   @Override

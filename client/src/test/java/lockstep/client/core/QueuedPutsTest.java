@@ -15,8 +15,9 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.UnadmittedPuts;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations of a client whose own puts and transactions wait for room. */
 class QueuedPutsTest {
@@ -81,7 +82,7 @@ class QueuedPutsTest {
   }
 
   @Test
-  void pollAndTakeFollowTheQueuedPutsOfTheirThread() {
+  void pollAndTakeFollowTheQueuedPutsOfTheirClient() {
     queueOnePut();
     client.take(CHANNEL, handler);
     client.poll(CHANNEL, NO_TIMEOUT, handler);
@@ -102,12 +103,57 @@ class QueuedPutsTest {
   }
 
   @Test
-  void pollPassesThePutsOfAnotherThread() {
+  void pollAndTransactionFollowThePutsOfAnotherThread() {
     queueOnePut();
-    CompletableFuture.runAsync(
-            () -> client.poll(CHANNEL, NO_TIMEOUT, handler), task -> new Thread(task).start())
-        .join();
-    assertThat(leader.drainOperations()).containsExactly(new Operation.Poll(CHANNEL));
+    Runnable calls =
+        () -> {
+          client.poll(CHANNEL, NO_TIMEOUT, handler);
+          client.submit(
+              createTransaction(1, List.of(), List.of(CHANNEL)), null, NO_TIMEOUT, handler);
+        };
+    CompletableFuture.runAsync(calls, task -> new Thread(task).start()).join();
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+  }
+
+  @Test
+  void putFollowsATakeThatWaitsInTheQueue() {
+    queueOnePut();
+    client.take(CHANNEL, handler);
+    submitOperation(new Operation.Put(CHANNEL, new byte[1]));
+    leader.reply(1, DONE);
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(
+            Operation.Put.class, Operation.AddDemand.class, Operation.Put.class);
+  }
+
+  @Test
+  void putFollowsATakeThatWaitsForTheResetOfDemand() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.reply(1, DONE);
+    leader.send(new ServerMessage.ChannelDrained(0, ScriptedCluster.SESSION_ID, CHANNEL, 2));
+    assertThat(leader.drainOperations()).endsWith(new Operation.CancelDemand(CHANNEL));
+    client.take(CHANNEL, handler);
+    assertThat(submitOperation(new Operation.Put(CHANNEL, new byte[1]))).isEmpty();
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Put.class);
+  }
+
+  @Test
+  void channelsTakeTurnsForCredit() {
+    queueOnePut();
+    Operation otherPut = new Operation.Put(ObjectName.of("other"), new byte[1]);
+    assertThat(submitOperation(otherPut)).hasSize(1);
+    assertThat(submitOperation(otherPut)).isEmpty();
+    assertThat(submitOperation(LARGE_PUT)).isEmpty();
+    leader.reply(1, DONE);
+    assertThat(leader.drainOperations()).map(Operation::getPayloadBytes).hasSize(1);
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .map(Operation::getPayloadBytes)
+        .containsExactly(1, Limits.MAX_VALUE_BYTES);
   }
 
   @Test
@@ -161,7 +207,7 @@ class QueuedPutsTest {
   }
 
   @Test
-  void transactionThatPutsFollowsTheEarlierPutsOfItsThread() {
+  void transactionThatPutsFollowsTheEarlierPutsOfItsClient() {
     queueOnePut();
     assertThat(submitOperation(createTransaction(1, List.of(), List.of(CHANNEL)))).isEmpty();
     leader.reply(1, DONE);
@@ -186,9 +232,8 @@ class QueuedPutsTest {
     Cancellable request = client.submit(transaction, null, NO_TIMEOUT, handler);
     leader.drain();
     leader.reply(3, DONE);
-    assertThat(leader.drainOperations())
-        .map(operation -> ((Operation.Transact) operation).fullChannels())
-        .containsExactly(List.of(CHANNEL));
+    assertThat(getUnadmittedPuts(leader.drainOperations()))
+        .containsExactly(new UnadmittedPuts(CHANNEL, true));
     leader.reply(4, new Result.ChannelFull(CHANNEL));
     cluster.advanceMillis(50);
     assertThat(leader.drainOperations()).isEmpty();
@@ -207,9 +252,7 @@ class QueuedPutsTest {
   @Test
   void transactionThatDoesNotAcknowledgeIsSentAgainAfterThePuts() {
     submitRefusedTransaction(createTransaction(1, List.of(DELIVERY), List.of(CHANNEL)));
-    assertThat(admitQueuedPut())
-        .map(operation -> ((Operation.Transact) operation).fullChannels())
-        .containsExactly(List.of());
+    assertThat(getUnadmittedPuts(admitQueuedPut())).isEmpty();
   }
 
   @Test
@@ -234,71 +277,77 @@ class QueuedPutsTest {
     return submitOperation(createTransaction(1, deliveries, List.of()));
   }
 
-  private static List<ObjectName> getFullChannels(List<Operation> operations) {
+  private static List<ObjectName> getListedChannels(List<Operation> operations) {
+    return getUnadmittedPuts(operations).stream().map(UnadmittedPuts::channel).toList();
+  }
+
+  private static List<UnadmittedPuts> getUnadmittedPuts(List<Operation> operations) {
     assertThat(operations).hasExactlyElementsOfTypes(Operation.Transact.class);
-    return ((Operation.Transact) operations.get(0)).fullChannels();
+    return ((Operation.Transact) operations.get(0)).unadmittedPuts();
   }
 
   @Test
   void unpredictedPutIsSentAgainAfterTheAdmissionOfEarlierPuts() {
     List<ObjectName> channels = sendPuts(3);
-    assertThat(getFullChannels(submitDosync(List.of()))).hasSameElementsAs(channels);
+    assertThat(getListedChannels(submitDosync(List.of()))).hasSameElementsAs(channels);
     leader.reply(4, new Result.ChannelFull(channels.get(0)));
     assertThat(leader.drainOperations())
-        .containsExactly(PutBarriers.createBarrier(channels.get(0)));
+        .containsExactly(ChannelQueue.createBarrier(channels.get(0)));
     leader.reply(2, DONE);
     leader.reply(5, DONE);
-    assertThat(getFullChannels(leader.drainOperations())).containsExactly(channels.get(2));
+    assertThat(getListedChannels(leader.drainOperations())).containsExactly(channels.get(2));
     assertThat(handler.events).isEmpty();
   }
 
   @Test
   void unpredictedRequeueFollowsPutsThatAreUnderWay() {
     ObjectName channel = sendPuts(1).get(0);
-    assertThat(submitDosync(List.of(new DeliveryId(channel, 1, 1))))
-        .containsExactly(PutBarriers.createBarrier(channel));
-    leader.reply(2, DONE);
-    assertThat(getFullChannels(leader.drainOperations())).isEmpty();
+    assertThat(getUnadmittedPuts(submitDosync(List.of(new DeliveryId(channel, 1, 1)))))
+        .containsExactly(new UnadmittedPuts(channel, false));
+    leader.reply(2, new Result.ChannelFull(channel));
+    assertThat(leader.drainOperations()).containsExactly(ChannelQueue.createBarrier(channel));
+    leader.reply(3, DONE);
+    assertThat(getListedChannels(leader.drainOperations())).isEmpty();
   }
 
   @Test
   void dosyncThatAcknowledgesPassesPutsThatWaitForRoom() {
     queueOnePut();
-    assertThat(submitDosync(List.of(DELIVERY))).containsExactly(BARRIER);
-    leader.reply(3, DONE);
-    assertThat(getFullChannels(leader.drainOperations())).containsExactly(CHANNEL);
+    submitDosync(List.of(DELIVERY));
+    leader.reply(3, new Result.ChannelFull(CHANNEL));
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+    leader.reply(4, DONE);
+    assertThat(getUnadmittedPuts(leader.drainOperations()))
+        .containsExactly(new UnadmittedPuts(CHANNEL, true));
   }
 
   @Test
   void transactionsStopListingTheChannelOfAParkedPut() {
     List<ObjectName> channels = sendPuts(1);
-    for (int count = 1; count < PendingPuts.FOLLOWER_COUNT_FOR_BARRIER; count++) {
-      assertThat(getFullChannels(submitDosync(List.of()))).isEqualTo(channels);
-    }
-    assertThat(submitDosync(List.of())).startsWith(PutBarriers.createBarrier(channels.get(0)));
-    leader.reply(PendingPuts.FOLLOWER_COUNT_FOR_BARRIER + 1, DONE);
-    assertThat(getFullChannels(submitDosync(List.of()))).isEmpty();
+    assertThat(getListedChannels(submitDosync(List.of()))).isEqualTo(channels);
+    cluster.advanceMillis(TimeUnit.NANOSECONDS.toMillis(ChannelQueue.PARKED_PUT_DELAY_NANOS));
+    assertThat(submitDosync(List.of())).startsWith(ChannelQueue.createBarrier(channels.get(0)));
+    leader.reply(3, DONE);
+    assertThat(getListedChannels(submitDosync(List.of()))).isEmpty();
   }
 
   @Test
-  void capturedChannelsComeFirstAmongTooManyWithPendingPuts() {
-    handler.capturedChannels = sendPuts(3 * Limits.MAX_TRANSACTION_PUTS).subList(1500, 1600);
-    assertThat(getFullChannels(submitDosync(List.of())))
+  void transactionWaitsUntilItCanListAllChannelsWithPendingPuts() {
+    List<ObjectName> channels = sendPuts(Limits.MAX_TRANSACTION_PUTS + 2);
+    assertThat(submitDosync(List.of())).hasOnlyElementsOfType(Operation.CancelReservation.class);
+    leader.reply(5, DONE);
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.reply(6, DONE);
+    assertThat(getListedChannels(leader.drainOperations()))
         .hasSize(Limits.MAX_TRANSACTION_PUTS)
-        .containsAll(handler.capturedChannels);
+        .doesNotContain(channels.get(4), channels.get(5));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction lists at most MAX_TRANSACTION_PUTS channels with pending puts",
-      withExceptions = AssertionError.class)
-  void unpredictedPutFollowsPendingPutsOnAnyNumberOfChannels() {
-    List<ObjectName> channels = sendPuts(Limits.MAX_TRANSACTION_PUTS + 1);
-    for (Operation operation : submitDosync(List.of())) {
-      if (operation instanceof Operation.Transact transact) {
-        assertThat(transact.fullChannels().size()).isEqualTo(channels.size());
-      }
-    }
+  void transactionFollowsAPutWhoseSuccessorWasCancelled() {
+    queueOnePut();
+    client.submit(LARGE_PUT, null, NO_TIMEOUT, putHandler).cancel();
+    assertThat(getListedChannels(submitDosync(List.of()))).containsExactly(CHANNEL);
   }
 
   private List<Operation> closeFullChannel() {

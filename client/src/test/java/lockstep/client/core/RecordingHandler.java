@@ -3,7 +3,6 @@ package lockstep.client.core;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
-import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 
@@ -16,12 +15,6 @@ final class RecordingHandler
   PutReservation reservation;
   boolean failsFast;
   boolean areKeysPredicted;
-  List<ObjectName> capturedChannels = List.of();
-
-  @Override
-  public List<ObjectName> getCapturedChannels() {
-    return capturedChannels;
-  }
 
   @Override
   public boolean areKeysPredicted() {

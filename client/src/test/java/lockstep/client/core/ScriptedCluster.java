@@ -144,6 +144,10 @@ final class ScriptedCluster implements EventLoop, Network {
     boolean isDown;
     boolean isSilent;
     long clusterId = CLUSTER_ID;
+
+    /** The reason with which the server refuses each handshake, or null. */
+    String refusal;
+
     int connectCount;
     int frameCount;
 
@@ -268,6 +272,10 @@ final class ScriptedCluster implements EventLoop, Network {
       }
 
       private void answerHandshake() {
+        if (refusal != null) {
+          deliver(HandshakeReply.CODEC.encode(new HandshakeReply.Refused(refusal)));
+          return;
+        }
         HandshakeReply reply = new HandshakeReply.Accepted(clusterId, nodeId, shardCount);
         deliver(HandshakeReply.CODEC.encode(reply));
         deliver(

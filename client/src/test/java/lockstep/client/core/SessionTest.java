@@ -221,12 +221,13 @@ class SessionTest {
 
   @Test
   void letsAnAcknowledgementButNotACloseOvertakeHeldPuts() {
-    submit(PUT, ParkingQueue.SHARED_REQUEST_COUNT + 1);
+    submit(PUT, ParkingCredit.SHARED_REQUEST_COUNT + 1);
     leader.acceptAttach();
-    assertThat(leader.drain()).hasSize(ParkingQueue.SHARED_REQUEST_COUNT);
+    assertThat(leader.drain()).hasSize(ParkingCredit.SHARED_REQUEST_COUNT);
     submit(CLOSE, 1);
     submit(ACK, 1);
-    assertThat(leader.drainOperations()).containsExactly(ACK);
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.CancelReservation.class, Operation.Ack.class);
     leader.reply(1, DONE);
     assertThat(leader.drainOperations())
         .hasExactlyElementsOfTypes(Operation.Put.class, Operation.CloseChannel.class);

@@ -436,8 +436,7 @@ class TakersTest {
     leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
     handler.reservation.put(new byte[0], handler);
     leader.acceptAttach(SESSION_ID + 1, 1);
-    Operation.PutReserved put = (Operation.PutReserved) leader.drainOperations().get(0);
-    assertThat(put.reservationSequence()).isZero();
+    assertThat(leader.drainOperations()).hasExactlyElementsOfTypes(Operation.Put.class);
   }
 
   @Test

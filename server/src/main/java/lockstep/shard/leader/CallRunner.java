@@ -97,6 +97,7 @@ final class CallRunner {
         new TransactionView(
             state, scheduler, operation.listAllDeliveries(), footprint.deliveries(), null);
     view.setTimeoutMillis(timeoutMillis);
+    view.setUnadmittedPuts(operation.unadmittedPuts());
     Evaluation evaluation = evaluateCall(call, view);
     if (evaluation instanceof Evaluation.Expired) {
       log.appendCommand(new Command.Reject(sessionId, sequence, new Result.NotApplied()));

@@ -51,7 +51,7 @@ final class OperationChecks {
       LeaderSession session, Operation.Transact transact) {
     int callBytes = transact.call().payload().length;
     int keyCount = transact.keys().size() + transact.listAllDeliveries().size();
-    int channelCount = Math.max(transact.putChannels().size(), transact.fullChannels().size());
+    int channelCount = Math.max(transact.putChannels().size(), transact.unadmittedPuts().size());
     BundleId bundleId = transact.call().bundleId();
     if (callBytes > Limits.MAX_CALL_BYTES) {
       return createLimitFailure("the call", callBytes, "bytes", Limits.MAX_CALL_BYTES);
@@ -108,7 +108,7 @@ final class OperationChecks {
               * (transact.keys().size()
                   + transact.listAllDeliveries().size()
                   + transact.putChannels().size()
-                  + transact.fullChannels().size());
+                  + transact.unadmittedPuts().size());
     }
     return byteCount;
   }

@@ -18,6 +18,7 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
 import lockstep.shard.link.Footprint;
@@ -100,9 +101,8 @@ final class OriginLeader {
     Footprint predicted =
         footprint.keys().isEmpty() ? footprint : runner.addPredictions(operation.call(), footprint);
     Footprint addition =
-        !operation.fullChannels().isEmpty()
-                || (operation.isOrdered()
-                    && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0)))
+        operation.isOrdered()
+                && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
             ? Footprint.EMPTY
             : runner.tryRunLocally(session.getId(), sequence, operation, predicted, timeoutMillis);
     if (addition != null) {
@@ -239,7 +239,7 @@ final class OriginLeader {
             call,
             footprint,
             transaction.turnChannels,
-            transaction.operation.fullChannels(),
+            transaction.operation.unadmittedPuts(),
             transaction.isRetry || transaction.operation.isOrdered(),
             !transaction.failsFast && !transaction.operation.areKeysPredicted(),
             transaction.maxGuessCount,
@@ -337,7 +337,8 @@ final class OriginLeader {
         && (transaction.dropUnreachableDeliveries(log) || transaction.dropUnneededNames())) {
       dispatchTransaction(transaction);
       return;
-    } else if (fullChannel != null && transaction.operation.fullChannels().contains(fullChannel)) {
+    } else if (fullChannel != null
+        && UnadmittedPuts.findPuts(transaction.operation.unadmittedPuts(), fullChannel) != null) {
       rejectRequest(transaction.request, new Result.ChannelFull(fullChannel));
       return;
     } else if (fullChannel == null && tryFailFast(transaction)) {

@@ -15,6 +15,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Footprint;
@@ -53,6 +54,7 @@ final class TransactionView implements TransactionInput {
   private boolean hasUsedMissingDelivery;
   private @Nullable ObjectName lastName;
   private @Nullable StoredObject lastObject;
+  private List<UnadmittedPuts> unadmittedPuts;
   private long timeoutMillis = Long.MAX_VALUE;
 
   /** {@code attempt} is null for a transaction that runs on free keys of this shard. */
@@ -67,12 +69,18 @@ final class TransactionView implements TransactionInput {
     this.deliveries = deliveries;
     this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
+    unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
     parts = attempt == null ? List.of() : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
       Map<ObjectName, RemoteObjects.Entry> entries = new HashMap<>();
       parts.forEach(part -> part.objects.forEach(entry -> entries.put(entry.name, entry)));
       entriesByKey = entries;
     }
+  }
+
+  /** For a run without an attempt. */
+  void setUnadmittedPuts(List<UnadmittedPuts> puts) {
+    unadmittedPuts = puts;
   }
 
   void setTimeoutMillis(long millis) {
@@ -173,11 +181,11 @@ final class TransactionView implements TransactionInput {
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
     PutAccess access = findPutAccess(channel);
-    if (access == PutAccess.OPEN
-        && attempt != null
-        && attempt.job.fullChannels().contains(channel)) {
+    UnadmittedPuts puts = UnadmittedPuts.findPuts(unadmittedPuts, channel);
+    if (puts != null && (access == PutAccess.OPEN || access == PutAccess.OPEN_FOR_REQUEUE)) {
       boolean hasDelivery = deliveries.stream().anyMatch(id -> id.channel().equals(channel));
-      access = hasDelivery ? PutAccess.OPEN_FOR_REQUEUE : PutAccess.NOT_RESERVED;
+      access =
+          hasDelivery && puts.areBlocked() ? PutAccess.OPEN_FOR_REQUEUE : PutAccess.NOT_RESERVED;
     }
     if (access == PutAccess.OPEN_FOR_REQUEUE) {
       requeueChannels = requeueChannels.isEmpty() ? new HashSet<>() : requeueChannels;

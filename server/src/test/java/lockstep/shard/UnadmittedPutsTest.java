@@ -8,15 +8,17 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.UnadmittedPuts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A transaction lists a channel that has room among its {@code fullChannels}. */
-class FullChannelsTest {
+/** A transaction lists a channel that has room among its {@link UnadmittedPuts}. */
+class UnadmittedPutsTest {
   private final ShardFixture fixture = new ShardFixture(2);
   private final TestClient worker = fixture.connect(0);
   private final ObjectName channel = fixture.createName("tasks", 0);
+  private boolean arePutsBlocked = true;
 
   @BeforeEach
   void takeValue() {
@@ -36,7 +38,7 @@ class FullChannelsTest {
     Operation operation =
         new Operation.Transact(
                 fixture.evaluator.createCall(null, body), keys, deliveries, List.of())
-            .withFullChannels(List.of(channel));
+            .withUnadmittedPuts(List.of(new UnadmittedPuts(channel, arePutsBlocked)));
     Result result = fixture.connect(shard).call(operation);
     fixture.checkQuiescence();
     return result;
@@ -63,5 +65,19 @@ class FullChannelsTest {
           return "" + run.put(channel, "a");
         });
     assertThat(worker.getDeliveredValues()).containsExactly("task", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void requeueDoesNotPassPutsThatAreUnderWay(int shard) {
+    arePutsBlocked = false;
+    ScriptedEvaluator.Body requeue =
+        run -> {
+          run.acknowledge(0);
+          return "" + run.put(channel, "a");
+        };
+    assertThat(runTransaction(shard, getHeldDeliveries(), requeue))
+        .isEqualTo(new Result.ChannelFull(channel));
+    assertThat(worker.getDeliveredValues()).containsExactly("task");
   }
 }

@@ -14,7 +14,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 
-class DeferredWritesTest {
+/** Writes that a shard refuses, because it is short of disk or heap. */
+class RefusedWritesTest {
   private static final ObjectName CHANNEL = ObjectName.of("tasks");
   private static final Result DONE = new Result.Done();
   private static final Result NOT_APPLIED = new Result.NotApplied();
@@ -36,14 +37,15 @@ class DeferredWritesTest {
 
   /** Checks that no retry is early. Deadlines are scanned at most every 10 ms. */
   private void advancePastRetryDelay(int delayMillis) {
-    cluster.advanceMillis(delayMillis - 1);
+    // Draining advances the clock by 1 ms.
+    cluster.advanceMillis(delayMillis - 2);
     assertThat(drainRequests(leader)).isEmpty();
     cluster.advanceMillis(11);
   }
 
   /** Returns each request as "sequence: operation after precedingPut". */
   private static List<String> drainRequests(ScriptedCluster.Server server) {
-    return server.drainRequests().stream().map(DeferredWritesTest::describeRequest).toList();
+    return server.drainRequests().stream().map(RefusedWritesTest::describeRequest).toList();
   }
 
   private static String describeRequest(ClientMessage.Request request) {
@@ -55,13 +57,12 @@ class DeferredWritesTest {
   }
 
   @Test
-  void resendsRefusedPutsInOrderAndBeforeALaterClose() {
+  void resendsRefusedPutsInOrder() {
     submitPuts(1, 3);
     leader.acceptAttach();
     assertThat(drainRequests(leader)).containsExactly("1: put 1 after 0", "2: put 2 after 1");
     leader.reply(1, SHORTAGE);
     submitPuts(3, 4);
-    submit(new Operation.CloseChannel(CHANNEL));
     submit(new Operation.Ack(new DeliveryId(CHANNEL, 1, 1)));
     cluster.advanceMillis(100);
     assertThat(drainRequests(leader)).containsExactly("3: Ack after 0");
@@ -75,9 +76,41 @@ class DeferredWritesTest {
     assertThat(handler.events).isEmpty();
 
     leader.reply(5, DONE);
-    assertThat(drainRequests(leader))
-        .containsExactly("6: put 2 after 0", "7: put 3 after 6", "8: CloseChannel after 7");
+    assertThat(drainRequests(leader)).containsExactly("6: put 2 after 0", "7: put 3 after 6");
     assertThat(handler.events).containsExactly(DONE);
+  }
+
+  @Test
+  void closeAndOfferPassRefusedPuts() {
+    submitPuts(1, 2);
+    submit(new Operation.Offer(CHANNEL, new byte[1]));
+    submit(new Operation.CloseChannel(CHANNEL));
+    leader.acceptAttach();
+    leader.drain();
+    leader.reply(1, SHORTAGE);
+    leader.reply(2, NOT_APPLIED);
+    leader.reply(3, NOT_APPLIED);
+    leader.reply(4, DONE);
+    assertThat(handler.events).containsExactly(SHORTAGE);
+    assertThat(drainRequests(leader)).endsWith("5: StartClose after 0");
+    leader.reply(5, DONE);
+    cluster.advanceMillis(30);
+    leader.reply(6, DONE);
+    assertThat(drainRequests(leader)).containsExactly("6: put 1 after 0", "7: FinishClose after 0");
+    assertThat(handler.events).containsExactly(SHORTAGE, DONE, DONE);
+  }
+
+  @Test
+  void resendsAPutAtOnceIfItsPredecessorWasCancelled() {
+    Cancellable put =
+        cluster.client.submit(new Operation.Put(CHANNEL, new byte[1]), null, NO_TIMEOUT, handler);
+    submitPuts(1, 2);
+    leader.acceptAttach();
+    put.cancel();
+    leader.drain();
+    leader.reply(1, NOT_APPLIED);
+    leader.reply(2, NOT_APPLIED);
+    assertThat(drainRequests(leader)).containsExactly("3: put 1 after 0");
   }
 
   @Test
@@ -126,7 +159,7 @@ class DeferredWritesTest {
 
   @Test
   void keepsPutsBeyondTheParkedLimitBehindARefusedOne() {
-    submitPuts(0, ParkingQueue.SHARED_REQUEST_COUNT + 1);
+    submitPuts(0, ParkingCredit.SHARED_REQUEST_COUNT + 1);
     leader.acceptAttach();
     leader.drain();
     leader.reply(1, SHORTAGE);

@@ -1,0 +1,245 @@
+package lockstep.client.core;
+
+import java.util.List;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request of an {@link Operation.Transact}. It chooses its shard, and is submitted again if
+ * that shard refuses it for an unreachable shard or for the client's {@link EarlierPuts}.
+ */
+final class CallRequest extends Request {
+  /**
+   * A refusal for a stuck key can name an unrelated shard, from which a second redirect returns.
+   */
+  private static final int MAX_REDIRECT_COUNT = 2;
+
+  final boolean failsFast;
+
+  /** Whether the transaction may not need the shard of any one of its keys. */
+  final boolean canUseAnyOrigin;
+
+  private final Router router;
+  private final @Nullable Bundle bundle;
+
+  /** Null if the client had none. */
+  private @Nullable EarlierPuts earlierPuts;
+
+  /** Positive while the origin may be the wrong shard, so that it should refuse and not wait. */
+  private int remainingRedirectCount;
+
+  /** The shard that the previous origin could not reach, if it has answered this client since. */
+  private @Nullable ShardClient redirectTarget;
+
+  CallRequest(
+      CommandQueue commands,
+      Router router,
+      Operation.Transact transact,
+      byte @Nullable [] bundle,
+      long timeoutNanos,
+      ResultHandler handler) {
+    super(
+        commands,
+        handler.areKeysPredicted() ? transact.withPredictedKeys() : transact,
+        timeoutNanos,
+        handler);
+    this.router = router;
+    BundleId bundleId = transact.call().bundleId();
+    this.bundle = bundle == null || bundleId == null ? null : new Bundle(bundleId, bundle);
+    failsFast = handler.failsFast();
+    canUseAnyOrigin = transact.keys().size() != 1 || handler.areKeysPredicted();
+    boolean usesDefaultShard =
+        transact.keys().isEmpty()
+            && transact.putChannels().isEmpty()
+            && transact.deliveries().isEmpty();
+    // A probe delays the error of a fail-fast transaction, which leaves only a default shard.
+    remainingRedirectCount =
+        handler.areKeysPredicted() && (!failsFast || usesDefaultShard) ? MAX_REDIRECT_COUNT : 0;
+  }
+
+  private Operation.Transact getTransact() {
+    return (Operation.Transact) getOperation();
+  }
+
+  @Override
+  boolean expectsPromptResult() {
+    return true;
+  }
+
+  @Override
+  protected @Nullable Bundle getBundle() {
+    return bundle;
+  }
+
+  /**
+   * Any transaction may turn out to wait for room in a channel. The deliveries bound the number of
+   * those that have one, and credit that of those that are predicted to put.
+   */
+  @Override
+  protected boolean yieldsWindow() {
+    return getTransact().deliveries().isEmpty() && !needsCredit();
+  }
+
+  private boolean needsCredit() {
+    Operation.Transact transact = getTransact();
+    return transact.deliveries().isEmpty()
+        && !transact.putChannels().isEmpty()
+        && !transact.isOrdered();
+  }
+
+  @Override
+  void start(Router unused) {
+    Operation.Transact transact = getTransact();
+    if (!transact.isOrdered()
+        && (transact.areKeysPredicted() || !transact.putChannels().isEmpty())) {
+      router.forEachSession(this::followChannelOperations);
+    }
+    followPredictedPuts(0);
+  }
+
+  private void followChannelOperations(ShardSession session) {
+    session.takers.sendDemand();
+    for (ChannelQueue queue : session.channels.listQueuesWithUnadmittedPuts()) {
+      earlierPuts = earlierPuts == null ? new EarlierPuts(this) : earlierPuts;
+      earlierPuts.addQueue(queue);
+    }
+  }
+
+  /** Saves the runs that the shard would refuse, from predicted channel {@code index} on. */
+  private void followPredictedPuts(int startIndex) {
+    List<ObjectName> channels = getTransact().putChannels();
+    for (int index = startIndex; earlierPuts != null && index < channels.size(); index++) {
+      ObjectName channel = channels.get(index);
+      int nextIndex = index + 1;
+      if (earlierPuts.containsChannel(channel)
+          && (!failsFast || router.getShard(channel).isReachable())) {
+        followPuts(earlierPuts, channel, () -> followPredictedPuts(nextIndex));
+        return;
+      }
+    }
+    if (earlierPuts == null) {
+      submitToShard();
+    } else {
+      earlierPuts.awaitListable(this::submitToShard);
+    }
+  }
+
+  private void followPuts(EarlierPuts puts, ObjectName channel, Runnable action) {
+    boolean canRequeue =
+        getTransact().listAllDeliveries().stream().anyMatch(id -> id.channel().equals(channel));
+    commands.scheduler.registerDeadline(deadline);
+    puts.followPuts(channel, canRequeue, action);
+  }
+
+  /** Submits this unsent transaction to the best shard, unless it has ended. */
+  void submitToShard() {
+    if (!isHandlerPending()) {
+      return;
+    }
+    if (earlierPuts != null) {
+      setOperation(getTransact().withUnadmittedPuts(earlierPuts.listUnadmittedPuts()));
+    }
+    Operation.Transact transact = getTransact();
+    ShardClient shard = redirectTarget != null ? redirectTarget : router.selectOrigin(transact);
+    if (canUseAnyOrigin && shard.hasOutage()) {
+      shard = router.selectOtherOrigin(transact);
+    }
+    if (failsFast && shard.tryRefuse(this)) {
+      return;
+    } else if (needsCredit()) {
+      shard.getSession().channels.submitTransaction(transact.putChannels().get(0), this);
+    } else {
+      shard.getSession().requests.submit(this);
+    }
+  }
+
+  /**
+   * Only a transaction carries its deadline: refusing anything else costs as much as running it.
+   */
+  @Override
+  protected ClientMessage createMessage(int shard, long sessionId, long releaseBelow) {
+    long now = commands.scheduler.getTime();
+    return new ClientMessage.Request(
+        shard,
+        sessionId,
+        getSequence(),
+        releaseBelow,
+        0,
+        computeSentMillis(now),
+        computeRemainingMillis(now),
+        failsFast || remainingRedirectCount > 0,
+        getOperation());
+  }
+
+  @Override
+  protected void handleResult(Result result) {
+    if (result instanceof Result.OutcomeLost) {
+      failAsUnresolvable("a forced recovery lost the result of the transaction");
+    } else if (!(result instanceof Result.ChannelFull
+        || result instanceof Result.ShardUnreachable)) {
+      complete(result);
+    } else if (!isHandlerPending()) {
+      complete(new Result.NotApplied());
+    } else if (result instanceof Result.ShardUnreachable unreachable) {
+      handleUnreachableShard(unreachable.shard());
+    } else {
+      handleFullChannel(((Result.ChannelFull) result).channel());
+    }
+  }
+
+  private void handleFullChannel(ObjectName channel) {
+    if (!isAbandoned() && earlierPuts != null && earlierPuts.containsChannel(channel)) {
+      followPuts(earlierPuts, channel, this::submitToShard);
+      return;
+    }
+    fail(
+        RequestFailure.createUnavailable(
+            describeAbandonment()
+                + ", because channel "
+                + channel
+                + " was full; take from it, or use a channel with a larger buffer"));
+  }
+
+  /** In a partition among servers, this client may reach a shard that the origin does not. */
+  private void handleUnreachableShard(int shardIndex) {
+    if (isAbandoned() && !failsFast) {
+      fail(RequestFailure.createUnavailable(describeAbandonment()));
+    } else if (isAbandoned() || remainingRedirectCount == 0) {
+      fail(RequestFailure.createUnreachable(shardIndex));
+    } else {
+      ShardClient shard = router.getCheckedShard(shardIndex);
+      ShardProbe.startProbe(
+          commands,
+          router,
+          shardIndex,
+          deadline,
+          hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
+    }
+  }
+
+  private void resubmitAfterProbe(ShardClient shard, boolean hasAnswered) {
+    if (!hasAnswered && failsFast) {
+      fail(RequestFailure.createUnreachable(shard.index));
+    } else if (router.isClosing()) {
+      fail(RequestFailure.CLIENT_CLOSED);
+    } else if (deadline <= commands.scheduler.getTime()) {
+      fail(RequestFailure.createUnavailable(shard.describeTimeout(this)));
+    } else {
+      remainingRedirectCount = hasAnswered ? remainingRedirectCount - 1 : 0;
+      redirectTarget = hasAnswered ? shard : null;
+      commands.scheduler.registerDeadline(deadline);
+      submitToShard();
+    }
+  }
+
+  @Override
+  protected String describeAbandonment() {
+    return !isAbandoned() && timeoutNanos != ClientScheduler.NEVER
+        ? describeTimeout() + " was possible, because its shard is overloaded"
+        : super.describeAbandonment();
+  }
+}

@@ -1,0 +1,153 @@
+package lockstep.client.core;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+
+/**
+ * Orders the requests that use the channels of one shard, and shares the session's credit among
+ * them. A channel has a {@link ChannelQueue} only while it has writes under way.
+ */
+final class ChannelQueues {
+  /** Whether a take that has left its queue can send no demand before {@link #resumeWrites}. */
+  final Predicate<ObjectName> isDemandDelayed;
+
+  final ParkingCredit credit = new ParkingCredit();
+
+  private final ClientSession session;
+  private final CommandQueue commands;
+  private final Map<ObjectName, ChannelQueue> queues = new LinkedHashMap<>();
+  private final Set<ChannelQueue> queuesWithUnadmittedPuts = new LinkedHashSet<>();
+  private final CreditLanes awaits;
+  private final CreditLanes transactions;
+
+  ChannelQueues(
+      ClientSession session, CommandQueue commands, Predicate<ObjectName> isDemandDelayed) {
+    this.session = session;
+    this.commands = commands;
+    this.isDemandDelayed = isDemandDelayed;
+    awaits = new CreditLanes(session, credit, ParkingCredit.Purpose.VALUE);
+    transactions = new CreditLanes(session, credit, ParkingCredit.Purpose.ROOM);
+  }
+
+  void submit(ObjectName channel, Request request) {
+    Operation operation = request.getOperation();
+    if (request instanceof ChannelWrite write) {
+      getQueue(channel).addWrite(write);
+    } else if (operation instanceof Operation.DeleteChannel) {
+      getQueue(channel).addDeletion(request);
+    } else if (operation instanceof Operation.GetStatistics) {
+      startInOrder(request, channel, () -> submitNow(request));
+    } else if (operation.canPark()) {
+      awaits.submit(channel, request);
+    } else {
+      submitNow(request);
+    }
+  }
+
+  /** Submits an operation that the client itself needs. It does not count as pending memory. */
+  Request submitInternal(Operation.ChannelOperation operation, ResultHandler handler) {
+    Request request = new Request(commands, operation, ClientScheduler.NEVER, handler);
+    submit(operation.channel(), request);
+    return request;
+  }
+
+  /** Submits a transaction that is expected to wait for room in {@code channel}, of any shard. */
+  void submitTransaction(ObjectName channel, Request transaction) {
+    transactions.submit(channel, transaction);
+  }
+
+  /**
+   * Runs {@code action} after the earlier writes to {@code channel} are sent or found to be
+   * blocked, and before any later write. Fails {@code command} if its deadline passes first.
+   */
+  void startInOrder(ClientCommand command, ObjectName channel, Runnable action) {
+    ChannelQueue queue = queues.get(channel);
+    if (queue == null || !queue.hasEntries()) {
+      action.run();
+    } else {
+      queue.addCommand(command, action);
+    }
+  }
+
+  void resumeWrites(ObjectName channel) {
+    ChannelQueue queue = queues.get(channel);
+    if (queue != null) {
+      queue.advance();
+    }
+  }
+
+  private ChannelQueue getQueue(ObjectName channel) {
+    return queues.computeIfAbsent(
+        channel, name -> new ChannelQueue(name, this, session, commands.scheduler));
+  }
+
+  /** Submits {@code request} unless it has been cancelled. */
+  void submitNow(Request request) {
+    if (request.isHandlerPending()) {
+      session.submit(request);
+    } else {
+      request.handleRemoval();
+    }
+  }
+
+  ChannelWrite createInternalWrite(Operation operation) {
+    return new ChannelWrite(
+        commands, operation, ClientScheduler.NEVER, ClientSession.IGNORING_HANDLER);
+  }
+
+  void updateQueue(ChannelQueue queue, boolean hasUnadmittedPuts, boolean isIdle) {
+    if (hasUnadmittedPuts) {
+      queuesWithUnadmittedPuts.add(queue);
+    } else {
+      queuesWithUnadmittedPuts.remove(queue);
+    }
+    if (isIdle) {
+      queues.remove(queue.channel, queue);
+    }
+  }
+
+  /** Returns a copy. */
+  List<ChannelQueue> listQueuesWithUnadmittedPuts() {
+    return queuesWithUnadmittedPuts.isEmpty() ? List.of() : List.copyOf(queuesWithUnadmittedPuts);
+  }
+
+  /** Returns a copy of the waits for a value and the transactions that have no credit. */
+  List<Request> listRequestsWithoutCredit() {
+    return Stream.concat(awaits.listRequests().stream(), transactions.listRequests().stream())
+        .toList();
+  }
+
+  void handleSessionExpired() {
+    List.copyOf(queues.values()).forEach(ChannelQueue::handleSessionExpired);
+  }
+
+  boolean hasQueuedRequests() {
+    return queues.values().stream().anyMatch(ChannelQueue::hasEntries)
+        || awaits.hasRequests()
+        || transactions.hasRequests();
+  }
+
+  void scanDeadlines(long now) {
+    List.copyOf(queues.values()).forEach(queue -> queue.scanDeadlines(now));
+    for (Request request : listRequestsWithoutCredit()) {
+      if (request.deadline > now) {
+        commands.scheduler.registerDeadline(request.deadline);
+      } else if (request.isUnsent()) {
+        request.failUnsent(session.createTimeoutFailure(request));
+      }
+    }
+  }
+
+  /** Fails all that the session does not have. */
+  void failAll(RequestFailure failure) {
+    listRequestsWithoutCredit().forEach(request -> request.failUnsent(failure));
+    List.copyOf(queues.values()).forEach(queue -> queue.failAll(failure));
+  }
+}

@@ -1,0 +1,130 @@
+package lockstep.client.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.ServerMessage;
+
+/** The session on one shard, with the channel queues, takers and watches that use it. */
+final class ShardSession implements ClientSession.Listener {
+  final ClientSession requests;
+  final ChannelQueues channels;
+  final Takers takers;
+  final WatchSubscriptions watches;
+  private final ShardClient shard;
+
+  ShardSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
+    this.shard = shard;
+    requests = new ClientSession(shard.index, shard, this, commands, random);
+    channels = new ChannelQueues(requests, commands, this::isDemandDelayed);
+    takers = new Takers(requests, channels, commands.scheduler, commands.budget.deliveries);
+    watches = new WatchSubscriptions(requests, commands.scheduler, commands.budget);
+  }
+
+  /** Handles a message that arrived on the connection to the leader. */
+  void handleMessage(ServerMessage message) {
+    if (message instanceof ServerMessage.Reply reply) {
+      requests.handleReply(reply);
+    } else if (message instanceof ServerMessage.Delivered delivered) {
+      if (requests.isAttachedAs(delivered.sessionId())) {
+        takers.handleDelivered(delivered);
+      }
+    } else if (message instanceof ServerMessage.WatchEvent event) {
+      if (requests.isAttachedAs(event.sessionId())) {
+        watches.handleEvent(event);
+      }
+    } else if (message instanceof ServerMessage.ChannelDrained drained) {
+      if (requests.isAttachedAs(drained.sessionId())) {
+        takers.handleDrained(drained);
+      }
+    } else if (message instanceof ServerMessage.TakerExpired expired) {
+      if (requests.isAttachedAs(expired.sessionId())) {
+        takers.advanceEpoch(expired.takerEpoch());
+      }
+    } else if (message instanceof ServerMessage.Attached attached) {
+      requests.handleAttached(attached);
+    } else if (message instanceof ServerMessage.Detached detached) {
+      requests.handleDetached(detached);
+    } else if (message instanceof ServerMessage.SessionExpired expired) {
+      requests.handleExpired(expired.sessionId());
+    }
+  }
+
+  private boolean isDemandDelayed(ObjectName channel) {
+    return takers.isDemandDelayed(channel);
+  }
+
+  @Override
+  public void prepareSubmission(Operation operation) {
+    takers.sendDemandBefore(operation);
+  }
+
+  @Override
+  public void handleOpened(long takerEpoch) {
+    takers.handleSessionOpened(takerEpoch, requests.listUnsent());
+  }
+
+  @Override
+  public void handleReattached(long takerEpoch) {
+    takers.handleReattached(takerEpoch);
+  }
+
+  @Override
+  public void handleEnded() {
+    takers.handleSessionEnded();
+  }
+
+  @Override
+  public void handleExpired() {
+    channels.handleSessionExpired();
+    watches.handleSessionExpired();
+  }
+
+  @Override
+  public boolean hasQueuedRequests() {
+    return channels.hasQueuedRequests();
+  }
+
+  /** Tells the shard which watch events have arrived since the last call. */
+  void confirmWatchEvents() {
+    if (requests.isAttached() && !requests.isClosing() && watches.hasAdvanced()) {
+      shard.send(new ClientMessage.ConfirmEvents(shard.index, watches.takeAdvancedPositions()));
+    }
+  }
+
+  /** Returns the transactions that were submitted to this shard, and cannot have reached it. */
+  List<CallRequest> listUnsentCalls() {
+    List<Request> unsent = new ArrayList<>(requests.listUnsent());
+    unsent.addAll(channels.listRequestsWithoutCredit());
+    return unsent.stream()
+        .filter(CallRequest.class::isInstance)
+        .map(CallRequest.class::cast)
+        .toList();
+  }
+
+  void scanDeadlines(long now) {
+    channels.scanDeadlines(now);
+    requests.scanDeadlines(now);
+  }
+
+  /** Ends the takes and the watches. */
+  void failSubscriptions(RequestFailure failure) {
+    takers.failAll(failure);
+    watches.failAll(failure);
+  }
+
+  /** Ends takes and watches, lets submitted requests finish, and then ends the session. */
+  void startClosing(RequestFailure failure) {
+    failSubscriptions(failure);
+    requests.startClosing();
+  }
+
+  /** Stops waiting for the shard, and fails every request. */
+  void failRequests(RequestFailure failure) {
+    channels.failAll(failure);
+    requests.failAll(failure);
+  }
+}
