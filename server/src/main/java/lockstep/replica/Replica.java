@@ -52,29 +52,12 @@ final class Replica {
   private final ReplicaState state;
   private final Checkpointer checkpointer;
   private final TransferPlanner transferPlanner;
-  private final ForkDetector forkDetector;
-  private final RecoveryGate gate;
-  private final RemovalCheck removalCheck;
-  private final LostCommitGuard lostCommitGuard;
+  private final RecoveryState recovery;
   private final CommitRecorder commitRecorder;
   private final TailCopier tailCopier;
 
   private @Nullable Leadership leadership;
   private @Nullable GroupMaintenance maintenance;
-
-  /**
-   * Whether the log has committed entries that the leader lacks. The replica then only keeps them.
-   */
-  private boolean isDiverged;
-
-  /**
-   * Whether another history has a leader or higher terms, while this one lacks a live majority. The
-   * replica is listed as diverged for that long.
-   */
-  private boolean isForkUnresolved;
-
-  /** Whether the shard has continued after a {@code force} without entries of this log. */
-  private boolean isUnchosen;
 
   private boolean isStopped;
   private boolean isApplyScheduled;
@@ -94,10 +77,7 @@ final class Replica {
 
     ReplicaIo io = new ReplicaIo(host, saved.replicaId(), this, context);
     raft = new RaftReplica(saved, io, context.getServices().timeouts());
-    forkDetector = new ForkDetector(shard, raft, context);
-    gate = new RecoveryGate(shard, raft, forkDetector, context);
-    removalCheck = new RemovalCheck(shard, raft, context);
-    lostCommitGuard = new LostCommitGuard(shard, raft, context);
+    recovery = new RecoveryState(shard, raft, context, this::stepDown);
     commitRecorder = new CommitRecorder(host, raft, context);
     state = new ReplicaState(shard, log, context, this::handleLoaded);
     checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
@@ -122,112 +102,10 @@ final class Replica {
     return transferPlanner;
   }
 
-  ForkDetector getForkDetector() {
-    return forkDetector;
-  }
+  RecoveryState getRecovery() { return recovery; }
 
-  RecoveryGate getGate() {
-    return gate;
-  }
-
-  RemovalCheck getRemovalCheck() {
-    return removalCheck;
-  }
-
-  /** Ends a wait for absent voters or for a lost commit, at an operator's risk. */
-  void acceptLoss(TermSkip skip) {
-    long previousTerm = raft.getTerm();
-    gate.skipAbsentVoters(skip);
-    // A log that missed an earlier skip may be another history, which this command does not
-    // discard.
-    boolean mayBeDiverged =
-        isDiverged
-            || removalCheck.hasMissedSkippedTerms(
-                Math.max(gate.getLatestLogTerm(), lostCommitGuard.getLostTerm()));
-    lostCommitGuard.acceptLoss(skip);
-    if (!mayBeDiverged && RecoveryGate.hasSkippedTerms(previousTerm, raft.getTerm())) {
-      removalCheck.handleConfirmation(raft.getTerm());
-    }
-  }
-
-  void saveCommit() {
+ void saveCommit() {
     commitRecorder.saveCommit();
-  }
-
-  /** Returns whether the shard, which has removed this replica, has all that it has committed. */
-  boolean checkRemoval(Route route) {
-    if (!isDiverged && removalCheck.hasMissedSkippedTerms(route.term())) {
-      LOGGER.warn(
-          "shard {}: this replica was replaced after `force`; it keeps its data unless the leader has index {}",
-          shard,
-          raft.getCommitIndex());
-      markDiverged();
-    }
-    if (removalCheck.isConfirmed(route.term())
-        || (!isDiverged && removalCheck.hasFollowed(route))) {
-      return true;
-    }
-    if (!isDiverged && route.leader() != null && removalCheck.hasCommitAfter(route.term())) {
-      // In the leader's history, the removal would precede that commit.
-      handleContradiction(route.leader());
-    }
-    removalCheck.queryLeaderIfDue(route.leader());
-    return false;
-  }
-
-  void handleEntryReport(int leaderNodeId, ReplicaMessage.EntryReport report) {
-    if (report.isReplaceable()) {
-      removalCheck.handleConfirmation(report.term());
-      return;
-    }
-    if (!isDiverged) {
-      handleContradiction(leaderNodeId);
-    }
-    isUnchosen |=
-        report.hasCommitted()
-            && Epochs.getLinkEpoch(report.term()) > Epochs.getLinkEpoch(log.getLastTerm());
-  }
-
-  /** Returns whether a forced recovery has continued the shard without this replica. */
-  boolean isUnchosen(Route route) {
-    return isUnchosen
-        || Epochs.getEpoch(route.membership().nextReplicaId()) > Epochs.getEpoch(getReplicaId());
-  }
-
-  /** Stops this replica, and returns true, if {@code otherId} is of a rival forced recovery. */
-  boolean stopIfRival(long otherId) {
-    boolean isRival = Epochs.areRivalRecoveries(getReplicaId(), otherId);
-    if (isRival && !isDiverged) {
-      LOGGER.error(
-          "shard {}: two runs of `force` have created different histories; the shard stops until one is named. See `lockstep status`",
-          shard);
-      markDiverged();
-    }
-    return isRival;
-  }
-
-  void handleLostCommit(EntryId entry) {
-    lostCommitGuard.handleLoss(entry);
-    if (lostCommitGuard.isBlocking()) {
-      stepDown();
-    }
-  }
-
-  private void handleContradiction(int leaderNodeId) {
-    LOGGER.error(
-        "shard {}: the leader on node {} lacks entries of this replica, whose log ends at index {}"
-            + " and is committed at least up to index {}; the replica keeps its data and takes no part."
-            + " See `lockstep status`",
-        shard,
-        leaderNodeId,
-        log.getLastIndex(),
-        raft.getCommitIndex());
-    markDiverged();
-  }
-
-  private void markDiverged() {
-    isDiverged = true;
-    stepDown();
   }
 
   private void stepDown() {
@@ -266,9 +144,7 @@ final class Replica {
 
   boolean isReadyToLead() {
     return !isStopped
-        && !isDiverged
-        && !lostCommitGuard.isBlocking()
-        && gate.allowsLeadership()
+        && recovery.allowsLeadership()
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
         && countUnappliedEntries() <= MAX_APPLY_BACKLOG;
@@ -299,23 +175,8 @@ final class Replica {
   }
 
   void handleRaftMessage(ReplicaAddress source, long historyId, RaftMessage message) {
-    if (!isDiverged && forkDetector.isOtherHistory(historyId)) {
-      handleOtherHistory(source.nodeId(), historyId, message instanceof RaftMessage.LeaderMessage);
-      return;
-    }
-    lostCommitGuard.handleTerm(message.term());
-    if (isDiverged || lostCommitGuard.isBlocking() || !gate.admitsMessage(message)) {
-      return;
-    }
-    if (raft.contradictsCommittedLog(message)) {
-      handleContradiction(source.nodeId());
-      return;
-    }
-    if (removalCheck.requiresConfirmation(message)) {
-      removalCheck.queryLeaderIfDue(source.nodeId());
-      return;
-    }
-    if (message.term() > raft.getTerm()) {
+    if (!recovery.checkMessage(source.nodeId(), historyId, message)) { return; }
+ if (message.term() > raft.getTerm()) {
       closeEntry();
     } else if (message instanceof RaftMessage.Append append
         && !append.entries().isEmpty()
@@ -331,17 +192,6 @@ final class Replica {
     return context.tryReserveEntryBytes(
         append.entries().stream().mapToLong(LogEntry::getSizeBytes).sum(),
         /* isCommitted= */ append.commitIndex() > append.previousIndex());
-  }
-
-  private void handleOtherHistory(int sourceNodeId, long historyId, boolean isFromLeader) {
-    if (isFromLeader && forkDetector.isMinority()) {
-      handleContradiction(sourceNodeId);
-    } else {
-      forkDetector.queryVoters();
-      isForkUnresolved |=
-          !forkDetector.hasLiveMajority()
-              && (isFromLeader || historyId > forkDetector.getHistoryId());
-    }
   }
 
   void handleSynced(long syncedPosition) {
@@ -360,7 +210,7 @@ final class Replica {
   }
 
   void handleNodeConnected(int nodeId) {
-    gate.handleNodeConnected(nodeId);
+    recovery.handleNodeConnected(nodeId);
     raft.handleNodeConnected(nodeId);
   }
 
@@ -386,12 +236,9 @@ final class Replica {
       stepDown();
       state.suspend(Math.max(1, host.getUsage().stateHeapBytes()));
     }
-    isForkUnresolved = isForkUnresolved && !forkDetector.hasLiveMajority();
-    gate.handleTick();
-    lostCommitGuard.handleTick();
-    commitRecorder.handleTick();
-    removalCheck.handleTick();
-    if (!gate.isOpen()) {
+    recovery.handleTick();
+ commitRecorder.handleTick();
+ if (!recovery.hasStartedRaft()) {
       return;
     }
     closeEntry();
@@ -460,8 +307,8 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        isDiverged || isForkUnresolved ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
-        forkDetector.getHistoryId(),
+        recovery.findRole() == ReplicaRole.DIVERGED ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
+        recovery.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()));
@@ -501,18 +348,14 @@ final class Replica {
         raft.getCommitIndex(),
         machine == null ? 0 : state.getAppliedIndex(),
         members,
-        gate.getAwaitedNodeIds(),
-        gate.isVerified() && raft.hasLiveLeader(),
+        recovery.getAwaitedNodeIds(),
+        recovery.isVerified() && raft.hasLiveLeader(),
         machine == null ? null : machine.getStatistics());
   }
 
   private ReplicaRole getRole() {
-    if (isDiverged || isForkUnresolved) {
-      return ReplicaRole.DIVERGED;
-    } else if (lostCommitGuard.isBlocking() || gate.isBehindQuarantine()) {
-      return ReplicaRole.OUTDATED;
-    } else if (!gate.isOpen()) {
-      return ReplicaRole.RECOVERING;
+    ReplicaRole recoveryRole = recovery.findRole();
+ if (recoveryRole != null) { return recoveryRole;
     } else if (raft.getLeader() != null) {
       return ReplicaRole.LEADER;
     } else if (raft.isCandidate()) {
@@ -539,7 +382,7 @@ final class Replica {
     current.advance();
     EntryId lostEntry = current.findLostEntry();
     if (lostEntry != null) {
-      handleLostCommit(lostEntry);
+      recovery.handleLostCommit(lostEntry);
     }
   }
 

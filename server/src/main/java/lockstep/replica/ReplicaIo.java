@@ -49,7 +49,7 @@ final class ReplicaIo implements RaftHost {
             shard,
             replicaId,
             target.replicaId(),
-            replica.getForkDetector().getHistoryId(),
+            replica.getRecovery().getHistoryId(),
             message));
   }
 

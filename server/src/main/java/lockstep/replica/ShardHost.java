@@ -106,7 +106,7 @@ public final class ShardHost {
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
   public void skipAbsentVoters(int linkEpoch, long unixSeconds) {
     if (replica != null) {
-      replica.acceptLoss(new TermSkip(linkEpoch, unixSeconds));
+      replica.getRecovery().acceptLoss(new TermSkip(linkEpoch, unixSeconds));
     }
   }
 
@@ -168,23 +168,11 @@ public final class ShardHost {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
-    } else if (message instanceof ReplicaMessage.LogReport report) {
-      replica.getForkDetector().handleReport(sourceNodeId, report);
-      replica.getGate().handleReport(sourceNodeId, report);
-    } else if (message instanceof ReplicaMessage.EntryQuery query) {
-      replica.getRemovalCheck().handleQuery(sourceNodeId, query);
-    } else if (message instanceof ReplicaMessage.EntryReport report) {
-      replica.handleEntryReport(sourceNodeId, report);
-    } else if (message instanceof ReplicaMessage.CommitLost lost) {
-      replica.handleLostCommit(lost.entry());
-    } else if (message instanceof ReplicaMessage.RivalReplica rival) {
-      replica.stopIfRival(rival.replicaId());
+    
     } else if (message instanceof ReplicaMessage.ReplicaGone gone) {
       GroupMaintenance maintenance = replica.getMaintenance();
       if (maintenance != null) {
-        maintenance.replaceMember(gone.replicaId());
-      }
-    }
+        maintenance.replaceMember(gone.replicaId()); } } else { replica.getRecovery().handleMessage(sourceNodeId, message); }
   }
 
   public void handleSynced(long syncedPosition) {
@@ -243,7 +231,7 @@ public final class ShardHost {
     if (replica != null) {
       replica.handleTick();
     }
-    hasVerifiedReplica = replica != null && replica.getGate().isVerified();
+    hasVerifiedReplica = replica != null && replica.getRecovery().isVerified();
     isVerified = replica == null || hasVerifiedReplica;
     publishUsage();
     followedRoute = route;
@@ -287,7 +275,7 @@ public final class ShardHost {
 
   /** Returns null if the node has no replica that a forced recovery may choose. */
   public @Nullable Survivor describeSurvivor() {
-    return replica == null || replica.isUnchosen(getRoute()) ? null : replica.describeSurvivor();
+    return replica == null || replica.getRecovery().isUnchosen(getRoute()) ? null : replica.describeSurvivor();
   }
 
   /** Returns the shard's epoch, as far as this node knows. */
@@ -346,7 +334,7 @@ public final class ShardHost {
         () -> {
           isReplacingReplica = false;
           resumeSeed(member, SeedSnapshot.createPrefix(epoch, membership));
-          Objects.requireNonNull(replica).getGate().markForced();
+          Objects.requireNonNull(replica).getRecovery().markForced();
           completion.complete(true);
         });
     return completion;
@@ -396,7 +384,7 @@ public final class ShardHost {
             shard,
             incarnation,
             replica.getReplicaId(),
-            replica.getGate().createSummary(),
+            replica.getRecovery().createSummary(),
             quarantinedCommit);
   }
 
@@ -450,12 +438,12 @@ public final class ShardHost {
   /** Ends or stops {@code current} if the shard's {@code route} excludes it. */
   private void checkReplica(Replica current, Route route) {
     long replicaId = current.getReplicaId();
-    if (current.stopIfRival(route.membership().nextReplicaId())) {
+    if (current.getRecovery().stopIfRival(route.membership().nextReplicaId())) {
       // Every node keeps the same one of the two routes, so only this side notices the other.
       for (Member rival : route.membership().members()) {
         context.sendToNode(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, replicaId));
       }
-    } else if (current.isUnchosen(route)) {
+    } else if (current.getRecovery().isUnchosen(route)) {
       if (canReplaceReplica() && context.tryReserveSnapshotBytes(0, getUsage().stateBytes())) {
         UnchosenReplica unchosen = current.stopAsUnchosen();
         replica = null;
@@ -469,7 +457,7 @@ public final class ShardHost {
       }
     } else if (route.membership().hasRemoved(replicaId)
         && !current.getCheckpointer().isPublishing()
-        && current.checkRemoval(route)) {
+        && current.getRecovery().checkRemoval(route)) {
       LOGGER.info("shard {}: deleting replica {}, which was removed", shard, replicaId);
       current.stop();
       deleteReplica(replicaId);
