@@ -51,7 +51,6 @@ final class RecoveryState {
   /** Whether the shard has continued after a {@code force} without entries of this log. */
   private boolean isUnchosen;
 
-
   /** {@code stepDown} ends the replica's leadership or campaign, when it stops being active. */
   RecoveryState(int shard, RaftReplica raft, ReplicaContext context, Runnable stepDown) {
     this.shard = shard;
@@ -117,7 +116,9 @@ final class RecoveryState {
     } else if (message instanceof ReplicaMessage.EntryReport report) {
       handleEntryReport(sourceNodeId, report);
     } else if (message instanceof ReplicaMessage.CommitLost lost) {
-      handleLostCommit(lost.entry()); } else if (message instanceof ReplicaMessage.RivalReplica rival) { stopIfRival(rival.replicaId());
+      handleLostCommit(lost.entry());
+    } else if (message instanceof ReplicaMessage.RivalReplica rival) {
+      stopIfRival(rival.replicaId());
     }
   }
 
@@ -204,13 +205,15 @@ final class RecoveryState {
     }
     isUnchosen |=
         report.hasCommitted()
-            && Epochs.getLinkEpoch(report.term()) > Epochs.getLinkEpoch(raft.getLog().getLastTerm());
+            && Epochs.getLinkEpoch(report.term())
+                > Epochs.getLinkEpoch(raft.getLog().getLastTerm());
   }
 
   /** Returns whether a forced recovery has continued the shard without this replica. */
   boolean isUnchosen(Route route) {
     return isUnchosen
-        || Epochs.getEpoch(route.membership().nextReplicaId()) > Epochs.getEpoch(raft.getReplicaId());
+        || Epochs.getEpoch(route.membership().nextReplicaId())
+            > Epochs.getEpoch(raft.getReplicaId());
   }
 
   /** Stops this replica, and returns true, if {@code otherId} is of a rival forced recovery. */

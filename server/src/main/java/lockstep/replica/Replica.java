@@ -18,7 +18,6 @@ import lockstep.raft.RaftReplica;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
 import lockstep.shard.StateMachine;
-import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,9 +101,11 @@ final class Replica {
     return transferPlanner;
   }
 
-  RecoveryState getRecovery() { return recovery; }
+  RecoveryState getRecovery() {
+    return recovery;
+  }
 
- void saveCommit() {
+  void saveCommit() {
     commitRecorder.saveCommit();
   }
 
@@ -175,8 +176,10 @@ final class Replica {
   }
 
   void handleRaftMessage(ReplicaAddress source, long historyId, RaftMessage message) {
-    if (!recovery.checkMessage(source.nodeId(), historyId, message)) { return; }
- if (message.term() > raft.getTerm()) {
+    if (!recovery.checkMessage(source.nodeId(), historyId, message)) {
+      return;
+    }
+    if (message.term() > raft.getTerm()) {
       closeEntry();
     } else if (message instanceof RaftMessage.Append append
         && !append.entries().isEmpty()
@@ -237,8 +240,8 @@ final class Replica {
       state.suspend(Math.max(1, host.getUsage().stateHeapBytes()));
     }
     recovery.handleTick();
- commitRecorder.handleTick();
- if (!recovery.hasStartedRaft()) {
+    commitRecorder.handleTick();
+    if (!recovery.hasStartedRaft()) {
       return;
     }
     closeEntry();
@@ -307,7 +310,9 @@ final class Replica {
         shard,
         directory.getOwnNodeId(),
         directory.getOwnIncarnation(),
-        recovery.findRole() == ReplicaRole.DIVERGED ? Survivor.Condition.DIVERGED : Survivor.Condition.RUNNING,
+        recovery.findRole() == ReplicaRole.DIVERGED
+            ? Survivor.Condition.DIVERGED
+            : Survivor.Condition.RUNNING,
         recovery.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),
@@ -355,7 +360,8 @@ final class Replica {
 
   private ReplicaRole getRole() {
     ReplicaRole recoveryRole = recovery.findRole();
- if (recoveryRole != null) { return recoveryRole;
+    if (recoveryRole != null) {
+      return recoveryRole;
     } else if (raft.getLeader() != null) {
       return ReplicaRole.LEADER;
     } else if (raft.isCandidate()) {

@@ -46,11 +46,7 @@ final class ReplicaIo implements RaftHost {
     context.sendToNode(
         target.nodeId(),
         new ReplicaMessage.Raft(
-            shard,
-            replicaId,
-            target.replicaId(),
-            replica.getRecovery().getHistoryId(),
-            message));
+            shard, replicaId, target.replicaId(), replica.getRecovery().getHistoryId(), message));
   }
 
   @Override

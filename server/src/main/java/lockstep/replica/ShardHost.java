@@ -168,11 +168,15 @@ public final class ShardHost {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
-    
+
     } else if (message instanceof ReplicaMessage.ReplicaGone gone) {
       GroupMaintenance maintenance = replica.getMaintenance();
       if (maintenance != null) {
-        maintenance.replaceMember(gone.replicaId()); } } else { replica.getRecovery().handleMessage(sourceNodeId, message); }
+        maintenance.replaceMember(gone.replicaId());
+      }
+    } else {
+      replica.getRecovery().handleMessage(sourceNodeId, message);
+    }
   }
 
   public void handleSynced(long syncedPosition) {
@@ -275,7 +279,9 @@ public final class ShardHost {
 
   /** Returns null if the node has no replica that a forced recovery may choose. */
   public @Nullable Survivor describeSurvivor() {
-    return replica == null || replica.getRecovery().isUnchosen(getRoute()) ? null : replica.describeSurvivor();
+    return replica == null || replica.getRecovery().isUnchosen(getRoute())
+        ? null
+        : replica.describeSurvivor();
   }
 
   /** Returns the shard's epoch, as far as this node knows. */

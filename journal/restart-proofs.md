@@ -1,0 +1,56 @@
+# Restart proofs
+
+Supersedes the witness of `rolled-back-disks.md`. The comparison of logs described there stays.
+
+## Problem
+
+A rolled-back disk looks intact, so a restarted replica waits for all members of its shard. To resume while one was down, a running
+peer vouched that it had seen the process end. It inferred that from how TCP connections closed, from refused ports and from four timers.
+A firewall that rejects connections could hide a whole run, and one rolled-back disk then lost acknowledged writes (an expected failure
+in the witness's tests). It also failed the other way: a pod whose name did not resolve for 6 s, or a rebooted host, got no witness.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delete the witness, and always wait | Safe, but with one server down every restart needs an operator. That outage is far likelier than a rollback |
+| An option that assumes no rollback | Moves the guess to the operator |
+| Vouch only for restarts within 4 s | Safety would depend on a clock |
+| The server proves that its disk is current, by a marker in a tmpfs or a token that peers use up | Chosen |
+
+## The model
+
+`RestartProofModel` was written before the code. It has one server, one shard, two hosts, two peers and one disk image. Steps are starts, crashes,
+stops that may end half-way, reboots, snapshots, rollbacks, pings whose answer may be lost, and peers that forget. Renaming the random
+ids makes the state space finite: 768,144 states, no violation. Without any one of its ten rules it finds a violation.
+
+A first version used nested records as keys and did not finish in 60 s. It also kept ids that no peer could match again.
+
+## What changed from the first design
+
+| First design | Built | Why |
+|---|---|---|
+| A separate random token, which holders store at the stop | The host id is the token | Live peers store it already, so a stop needs no round trip, and one compare-and-set serves both proofs |
+| A stopping server deletes its marker | It retires the id, and the marker then needs one holder | Otherwise a server that fails during a plain restart of another is awaited. The model shows that the marker must need a holder |
+| Peers store ids durably | In their own markers | A peer's rollback would restore a used token. A peer that lost its marker has no proof either, so forgetting costs little. It also needs no sync, and no room on a full disk |
+| No retry of the compare-and-set survives the process | None survives the host | The danger is an id that a copy of the disk can repeat. A marker has no copies, so a failed start after a reboot keeps the proof |
+| A peer stores the id of any start | Only by compare-and-set, after the starter has voided its proof | The model: the first ping replaces the evidence, and the answer is lost |
+| The marker is mapped into memory | One `pwrite` of 8 bytes per sync | COST A mapping cannot be released in Java 17 |
+
+Two rules are argued, and not in the model:
+
+- The reports must be a majority of the disk's own membership too. A run on another host can add a member that never learns its id.
+- With five replicas, two servers that were both moved and rolled back can confirm each other's old ids. So one unverified reporter counts as absent.
+  The price is that with two of five down, two that restart at once wait.
+
+## Wrong guesses
+
+- One marker per data directory, and one id per node, seemed enough. A start without the volume then erased the proof of the real
+  directory, and `RebuildTest` failed. Both are now kept per incarnation.
+- A run that has no replica of a shard seemed verified for it. A rollback can remove the replica, so only a first boot lists such shards.
+- `lockstep adopt` puts old copies at the same path on purpose. The marker would quarantine them, so it leaves a file that voids the marker.
+
+## Cost
+
+A power loss with an immediate restart used to resume if the peer saw the reset in time. It now waits, like every other power loss.
+A rollback on a host that stayed up is now quarantined at once, even with no peer running.
