@@ -14,7 +14,8 @@
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
            [lockstep.client.channel ChannelConsumer ConsumerOptions Delivery DeliveryHandler
-            FailureListener HandlerRun RemoteChannel]
+            FailureListener RemoteChannel]
+           [lockstep.client.consumer HandlerRun]
            [lockstep.handle ChannelHandle PutOptions Store]
            [lockstep.protocol ChannelStatistics ObjectName]))
 

@@ -4,7 +4,8 @@
   (:import [clojure.core.async.impl.protocols ReadPort]
            [clojure.lang IBlockingDeref]
            [java.util.concurrent CompletionStage ExecutionException Future]
-           [lockstep.client.channel Delivery HandlerRun RemoteChannel]
+           [lockstep.client.channel Delivery RemoteChannel]
+           [lockstep.client.consumer HandlerRun]
            [lockstep.client.delivery DeliveryState]))
 
 (set! *warn-on-reflection* true)

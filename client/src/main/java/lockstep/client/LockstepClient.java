@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import lockstep.client.channel.Channels;
 import lockstep.client.channel.HandlerContext;
+import lockstep.client.consumer.Consumers;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
@@ -71,6 +72,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
   private final NettyEventLoop loop;
   private final ClientRuntime runtime;
   private final Channels channels;
+  private final Consumers consumers;
   private final WatchRegistry watches;
   private final CallSequence.Table callSequences;
   private final FailFast failFast;
@@ -91,8 +93,10 @@ public final class LockstepClient implements ClusterStore, Closeable {
                 loop, network, servers, new SecureRandom(), ClientRuntime.PROCESS_BUDGET),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
+    consumers = new Consumers(runtime);
     channels =
-        new Channels(runtime, this, Calls.ENCODER, shouldFailFast(/* isRedelivered= */ true));
+        new Channels(
+            runtime, this, Calls.ENCODER, consumers, shouldFailFast(/* isRedelivered= */ true));
     watches = new WatchRegistry(runtime);
     callSequences = new CallSequence.Table(runtime.getPortExecutor());
   }
@@ -221,6 +225,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
       return;
     }
     try {
+      consumers.close();
       channels.close();
       Waits.awaitUninterruptibly(runtime.getCore().close(), CLOSE_TIMEOUT_NANOS);
     } finally {

@@ -22,6 +22,7 @@ class ArchitectureTest {
   /** The packages that the simulator runs on its own loops, network, disks and clock. */
   private static final String[] SANS_IO_PACKAGES = {
     "lockstep.client.core..",
+    "lockstep.client.delivery..",
     "lockstep.cluster..",
     "lockstep.exchange..",
     "lockstep.gateway..",

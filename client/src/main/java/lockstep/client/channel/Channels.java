@@ -1,8 +1,6 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ClientMemoryBudget;
@@ -23,14 +21,19 @@ public final class Channels {
   final Store store;
   final CallEncoder encoder;
   final boolean doHandlersFailFast;
-  final Set<ChannelConsumer> consumers = ConcurrentHashMap.newKeySet();
+  final ChannelConsumer.Factory consumerFactory;
 
   private final HeldDeliveries heldDeliveries;
   private final OrderedExecutor orderedExecutor;
   private volatile boolean isClosed;
 
   public Channels(
-      ClientRuntime runtime, Store store, CallEncoder encoder, boolean doHandlersFailFast) {
+      ClientRuntime runtime,
+      Store store,
+      CallEncoder encoder,
+      ChannelConsumer.Factory consumerFactory,
+      boolean doHandlersFailFast) {
+    this.consumerFactory = consumerFactory;
     this.encoder = encoder;
     this.doHandlersFailFast = doHandlersFailFast;
     this.runtime = runtime;
@@ -91,10 +94,10 @@ public final class Channels {
     ClientRuntime.throwIfRefused(isClosed ? RequestFailure.CLIENT_CLOSED : null, subject);
   }
 
-  /** Stops all consumers without waiting for their handlers. */
+  /** Refuses further takes, and releases the memory of the held values. */
   public void close() {
     isClosed = true;
-    consumers.forEach(ChannelConsumer::handleClientClose);
+
     heldDeliveries.close();
   }
 }

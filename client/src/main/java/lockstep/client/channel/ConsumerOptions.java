@@ -145,7 +145,7 @@ public record ConsumerOptions(
   }
 
   /** Returns the channel of {@link #withDeadLetterChannel}, or null. */
-  @Nullable RemoteChannel<?> findDeadLetterChannel() {
+  public @Nullable RemoteChannel<?> findDeadLetterChannel() {
     return deadLetter instanceof DeadLetterChannel target ? target.channel() : null;
   }
 
@@ -219,7 +219,7 @@ public record ConsumerOptions(
   }
 
   /** Returns the delay after attempt {@code attemptNumber} has failed. */
-  Duration computeRetryDelay(int attemptNumber) {
+  public Duration computeRetryDelay(int attemptNumber) {
     double maxNanos = (double) Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
     return Duration.ofNanos(
         (long) Math.min(Math.scalb((double) retryDelay.toNanos(), attemptNumber - 1), maxNanos));

@@ -323,11 +323,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   Delivery<T> decode(TakeOutcome.Taken taken) {
-    return acknowledgeIfAutoAck(
-        Deliveries.createDelivery(this, taken, null, /* isHandled= */ false));
-  }
-
-  Delivery<T> acknowledgeIfAutoAck(Delivery<T> delivery) {
+    Delivery<T> delivery = Deliveries.createDelivery(this, taken, null, /* isHandled= */ false);
     if (isAutoAck() && !delivery.getId().isPromised()) {
       submitUnanswered(new Operation.Ack(delivery.getId()));
     }
@@ -407,11 +403,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
     if (isAutoAck()) {
       throw new IllegalArgumentException(
           "consume acknowledges by itself; pass a handle to " + this + " without auto-ack");
+    } else if (hasSameName(options.findDeadLetterChannel())) {
+      throw new IllegalArgumentException(
+          this + " cannot be its own dead-letter channel; use another, or unlimited attempts");
     }
-    ChannelConsumer consumer =
-        new ChannelConsumer(this, new DeliveryProcessor<>(this, handler, options), options);
-    consumer.start();
-    return consumer;
+    return channels.consumerFactory.startConsumer(new ChannelSource<>(this), handler, options);
   }
 
   /** An absent channel behaves as a closed one. */

@@ -90,7 +90,7 @@ final class Settlements {
           case SETTLED, COMPLETED ->
               "was already acknowledged or given back; settle each value once";
           case RECLAIMED ->
-              "was given back, because its handler failed or timed out; do not process it further";
+              "was given back, because its handler timed out or failed; do not process it further";
           case HELD, REVOKED ->
               "was revoked, and its value may have gone to another taker; drop the value";
         };

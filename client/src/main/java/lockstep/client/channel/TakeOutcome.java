@@ -7,7 +7,7 @@ import lockstep.client.core.TakerEpoch;
 import lockstep.protocol.DeliveredValue;
 
 /** How a take or a poll ended, before its value is decoded. */
-sealed interface TakeOutcome {
+public sealed interface TakeOutcome {
   record Taken(DeliveredValue delivered, TakerEpoch epoch) implements TakeOutcome {}
 
   record Drained() implements TakeOutcome {}
@@ -15,7 +15,7 @@ sealed interface TakeOutcome {
   record Empty() implements TakeOutcome {}
 
   record Failed(RequestFailure failure) implements TakeOutcome {
-    boolean isOverLimit() {
+    public boolean isOverLimit() {
       return failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED;
     }
   }

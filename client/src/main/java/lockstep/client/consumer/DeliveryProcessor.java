@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +7,15 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
+import lockstep.client.channel.DeliveryHandler;
+import lockstep.client.channel.DeliverySource;
+import lockstep.client.channel.FailureListener;
+import lockstep.client.channel.HandlerContext;
+import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.TakeOutcome;
+import lockstep.client.core.ClientCore;
 import lockstep.client.delivery.DeliveryLease;
 import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ResultFuture;
@@ -41,31 +50,29 @@ final class DeliveryProcessor<T> {
 
   final OutageBackoff outageBackoff = new OutageBackoff();
 
-  private final RemoteChannel<T> channel;
+  private final DeliverySource<T> source;
 
   private final DeliveryHandler<T> handler;
   private final ConsumerOptions options;
   private final DeadLetterGate deadLetterGate;
   private final @Nullable HandlerTimer timer;
 
-  DeliveryProcessor(RemoteChannel<T> channel, DeliveryHandler<T> handler, ConsumerOptions options) {
-    this.channel = channel;
+  DeliveryProcessor(
+      ClientCore core,
+      DeliverySource<T> source,
+      DeliveryHandler<T> handler,
+      ConsumerOptions options) {
+    this.source = source;
 
     this.handler = handler;
     this.options = options;
-    deadLetterGate = new DeadLetterGate(channel.channels.core);
-    timer =
-        options.timeout() == null
-            ? null
-            : new HandlerTimer(channel.channels.core, options.timeout());
+    deadLetterGate = new DeadLetterGate(core);
+    timer = options.timeout() == null ? null : new HandlerTimer(core, options.timeout());
     if (options.maxAttempts() != Integer.MAX_VALUE && options.deadLetter() == null) {
       throw new IllegalArgumentException(
           "max-attempts requires a dead-letter channel for the values of "
-              + channel
+              + source
               + " that use up their attempts; to discard them, pass a channel with a dropping buffer");
-    } else if (channel.hasSameName(options.findDeadLetterChannel())) {
-      throw new IllegalArgumentException(
-          channel + " cannot be its own dead-letter channel; use another, or unlimited attempts");
     }
   }
 
@@ -123,7 +130,7 @@ final class DeliveryProcessor<T> {
     private @Nullable Delivery<T> decodeOrFail(
         byte @Nullable [] failure, Consumer<Throwable> onFailure) {
       try {
-        return Deliveries.createDelivery(channel, taken, failure, /* isHandled= */ true);
+        return source.createDelivery(taken, failure);
       } catch (Throwable e) {
         reportError(e);
         onFailure.accept(e);
@@ -229,7 +236,7 @@ final class DeliveryProcessor<T> {
     /** {@code error} is null if the last attempt was an earlier delivery. */
     private void giveUp(@Nullable Throwable error) {
       DeliveryHandler<Object> deadLetter = Objects.requireNonNull(options.deadLetter());
-      byte[] storedFailure = error == null ? findStoredFailure() : null;
+      byte[] storedFailure = error == null ? source.findStoredFailure(taken.delivered()) : null;
       byte[] failure = storedFailure != null ? storedFailure : encodeFailure(error);
       byte[] newFailure = storedFailure != null ? null : failure;
       RemoteChannel<?> target = options.findDeadLetterChannel();
@@ -301,7 +308,7 @@ final class DeliveryProcessor<T> {
 
     private boolean checkMovable(RemoteChannel<?> target) {
       try {
-        DeadLetters.requireMovable(channel, taken.delivered(), target);
+        source.requireMovable(taken.delivered(), target);
         return true;
       } catch (Throwable e) {
         reportError(e);
@@ -316,7 +323,7 @@ final class DeliveryProcessor<T> {
         Consumer<Throwable> onFailure) {
       boolean isAcknowledged;
       try {
-        isAcknowledged = DeadLetters.move(channel, taken.delivered(), target, failure);
+        isAcknowledged = source.moveValue(taken.delivered(), target, failure);
       } catch (Throwable e) {
         endMove(move, e);
         onFailure.accept(e);
@@ -358,12 +365,6 @@ final class DeliveryProcessor<T> {
       move.finish(error == null);
     }
 
-    /** Returns the failure that an earlier, refused move has stored with the value. */
-    private byte @Nullable [] findStoredFailure() {
-      byte[] stored = DeliveryFailure.parseFailure(taken.delivered(), channel);
-      return stored != null && DeliveryFailure.isFromChannel(stored, channel) ? stored : null;
-    }
-
     private byte[] encodeFailure(@Nullable Throwable error) {
       Throwable lastError =
           error != null
@@ -372,8 +373,7 @@ final class DeliveryProcessor<T> {
                   ErrorType.DELIVERY_REVOKED,
                   "the last attempt threw no exception: its taker failed, or gave the value back");
       int attemptCount = error != null ? attemptNumber : attemptNumber - 1;
-      return new DeliveryFailure(channel.getName().toString(), attemptCount, lastError)
-          .encode(channel.channels.runtime);
+      return source.encodeFailure(attemptCount, lastError);
     }
   }
 
@@ -384,7 +384,7 @@ final class DeliveryProcessor<T> {
         "dead-letter "
             + (target == null ? "target" : target)
             + " is full or unavailable; values that have used up their attempts stay in "
-            + channel
+            + source
             + " until it accepts them");
   }
 

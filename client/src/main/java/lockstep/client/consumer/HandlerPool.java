@@ -1,8 +1,9 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import clojure.lang.Var;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.runtime.WorkerPool;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import java.time.Duration;
 import java.util.Iterator;

@@ -1,7 +1,10 @@
 package lockstep.client.channel;
+import lockstep.client.core.ClientMemoryBudget;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import lockstep.client.core.Cancellable;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
@@ -16,16 +19,46 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
-/** Moves values between channels as their stored bytes. */
-final class DeadLetters {
-  private DeadLetters() {}
+/** A channel as the source of a consumer. It moves a dead letter as its stored bytes. */
+record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
+  @Override
+  public ClientMemoryBudget.Share getDeliveryBudget() {
+    return source.getDeliveryBudget();
+  }
+
+  @Override
+  public Cancellable startTake(Consumer<TakeOutcome> receiver) {
+    return source.startTake(receiver);
+  }
+
+  @Override
+  public Delivery<T> createDelivery(TakeOutcome.Taken taken, byte @Nullable [] failure) {
+    return Deliveries.createDelivery(source, taken, failure, /* isHandled= */ true);
+  }
+
+  @Override
+  public byte[] encodeFailure(int attemptCount, Throwable error) {
+    return new DeliveryFailure(source.getName().toString(), attemptCount, error)
+        .encode(source.channels.runtime);
+  }
+
+  @Override
+  public byte @Nullable [] findStoredFailure(DeliveredValue delivered) {
+    byte[] stored = DeliveryFailure.parseFailure(delivered, source);
+    return stored != null && DeliveryFailure.isFromChannel(stored, source) ? stored : null;
+  }
+
+  @Override
+  public String toString() {
+    return source.toString();
+  }
 
   /**
    * Throws if {@code target} is in another cluster, and the value has a handle, whose name would
    * resolve to another object there, or cannot be decoded to find one.
    */
-  static void requireMovable(
-      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target) {
+  @Override
+  public void requireMovable(DeliveredValue delivered, RemoteChannel<?> target) {
     if (!Handles.isSameCluster(source.getStore(), target.getStore())) {
       Object value = source.channels.runtime.decodeValue(Envelope.unwrapValue(delivered.value()));
       var unused =
@@ -33,14 +66,9 @@ final class DeadLetters {
     }
   }
 
-  /**
-   * Puts {@code delivered} on {@code target} with {@code failure}, or throws.
-   *
-   * @return whether it was acknowledged in the same transaction, which needs both channels to be of
-   *     one client
-   */
-  static boolean move(
-      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
+  /** The move is one transaction if both channels are of one client. */
+  @Override
+  public boolean moveValue(DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
     // Another cluster gets a summary of an exception whose data has a handle.
     byte[] targetFailure =
         Handles.isSameCluster(source.getStore(), target.getStore())
@@ -50,7 +78,7 @@ final class DeadLetters {
     byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), targetFailure);
     boolean isAtomic = target.channels.equals(source.channels);
     if (!(isAtomic
-        ? moveInTransaction(source, delivered, target, letter)
+        ? moveInTransaction(delivered, target, letter)
         : target.writer.putEncodedValue(letter))) {
       throw new IllegalStateException(
           "dead-letter " + target + " is closed, so the value stays in " + source);
@@ -58,8 +86,8 @@ final class DeadLetters {
     return isAtomic;
   }
 
-  private static boolean moveInTransaction(
-      RemoteChannel<?> source, DeliveredValue delivered, RemoteChannel<?> target, byte[] letter) {
+  private boolean moveInTransaction(
+      DeliveredValue delivered, RemoteChannel<?> target, byte[] letter) {
     ClientRuntime runtime = source.channels.runtime;
     @Nullable Object[] arguments = {source, target, letter};
     Operation move =

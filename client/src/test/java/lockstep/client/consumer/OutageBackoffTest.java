@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import clojure.lang.Var;
 import lockstep.client.runtime.ResultFuture;
@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of a consumer's handler, until its result is complete. The work that the handler starts
- * inherits it, so that a {@link ChannelConsumer#close} there does not wait long for its own
+ * inherits it, so that a {@link RunningConsumer#close} there does not wait long for its own
  * handler.
  */
 public final class HandlerRun {

@@ -1,4 +1,4 @@
-package lockstep.client.channel;
+package lockstep.client.consumer;
 
 import java.util.concurrent.TimeUnit;
 import lockstep.client.core.ClientCore;
