@@ -29,7 +29,7 @@ object as `nil` ends `(reduce #(+ %1 @%2) 0 refs)` at the first element, so a mi
 the latest available one. Guesses are limited to 7 times the available keys (at least 8, or 256 while
 no guess was read), because `(some free? refs)` would otherwise take every key to use one.
 
-**Deliveries.** The client must name the deliveries that a body may acknowledge. It uses the `ack!`
+**Deliveries** (superseded by [delivery-identity.md](delivery-identity.md))**.** The client must name the deliveries that a body may acknowledge. It uses the `ack!`
 forms that the macro saw, or else captured objects that are identical to a held value. Numbers and
 keywords are excluded from the second rule: a captured `1` is identical to any other thread's `1`.
 Any other acknowledged value fails the run, and the client submits it again with that delivery.

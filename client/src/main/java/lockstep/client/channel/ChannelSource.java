@@ -1,10 +1,10 @@
 package lockstep.client.channel;
-import lockstep.client.core.ClientMemoryBudget;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import lockstep.client.core.Cancellable;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.client.core.RequestFailure;
 import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;

@@ -1,8 +1,8 @@
 package lockstep.client.channel;
-import lockstep.client.core.ClientMemoryBudget;
 
 import java.util.function.Consumer;
 import lockstep.client.core.Cancellable;
+import lockstep.client.core.ClientMemoryBudget;
 import lockstep.protocol.DeliveredValue;
 import org.jspecify.annotations.Nullable;
 
