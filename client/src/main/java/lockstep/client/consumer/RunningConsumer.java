@@ -36,6 +36,9 @@ public final class RunningConsumer implements ChannelConsumer {
   /** How long {@link #close} waits for a handler's future, which probably is the caller. */
   private static final long RESULT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** How long a stopped consumer waits for the shard to cancel its takes, which may get a value. */
+  private static final long CANCELLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final ClientRuntime runtime;
@@ -182,12 +185,12 @@ public final class RunningConsumer implements ChannelConsumer {
       takes.add(take);
       take.request = source.startTake(outcome -> handleTake(take, outcome));
     }
-    // A cancelled take ends only with its shard's answer. A value that it still gets goes back.
-    boolean isIdle = (isStopping || takes.isEmpty()) && runningCount + settlingCount == 0;
-    if (isIdle && (isStopping || concurrency > 0)) {
+    boolean isIdle = runningCount + settlingCount == 0;
+    if (isIdle && takes.isEmpty() && (isStopping || concurrency > 0)) {
       end();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
       isEndScheduled = true;
+      runtime.getCore().schedule(CANCELLATION_TIMEOUT_NANOS, this::endUnlessSettling);
       runtime.getCore().schedule(runtime.getTimeoutNanos(), this::end);
     }
   }
@@ -248,6 +251,12 @@ public final class RunningConsumer implements ChannelConsumer {
           chargeBudget(taken, -1);
           processor.process(taken, attemptNumber, executor, new Work(taken, attemptNumber));
         });
+  }
+
+  private synchronized void endUnlessSettling() {
+    if (settlingCount == 0) {
+      end();
+    }
   }
 
   /** Requests that the shard has not answered by now continue in the background. */
