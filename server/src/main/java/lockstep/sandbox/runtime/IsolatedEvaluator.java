@@ -45,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class IsolatedEvaluator implements Evaluator {
   private static final int MIN_RECORDED_KEY_COUNT = 10;
 
+  static {
+    TransactionRunner.install();
+  }
+
   private static final ClojureRuntime CLOJURE = new ClojureRuntime(TransactionRunner::offerOutput);
   private static final Object NO_THREAD_BINDINGS = Var.getThreadBindingFrame();
 

@@ -21,11 +21,12 @@ public final class TransactionRunner {
   /** Binds handles to whichever transaction runs on the thread that uses them. */
   public static final HandleResolver HANDLE_RESOLVER = STORE;
 
-  static {
+  private TransactionRunner() {}
+
+  /** Makes {@link Transactions#run} join the running transaction. Only for the sandbox's loader. */
+  public static void install() {
     Transactions.setRunner(STORE);
   }
-
-  private TransactionRunner() {}
 
   /**
    * Runs {@code call} once. An outcome of {@link Evaluation.NeedsKeys} stands even if a limit
