@@ -26,9 +26,4 @@ public final class AttemptIds {
   public static boolean haveSameTerm(long firstId, long secondId) {
     return (firstId ^ secondId) >>> COUNTER_BITS == 0;
   }
-
-  /** Returns the id with counter 0 in the term of {@code id}. */
-  static long getBaseId(long id) {
-    return id & ~COUNTER_MASK;
-  }
 }
