@@ -102,3 +102,11 @@
 
 (defn read-counters [client shard-count]
   (mapv (comp :index deref) (get-counters client shard-count)))
+
+(defn write-discovered-key!
+  "Runs transactions that write one ref, whose name each reads from one of many others."
+  [client transaction-count]
+  (ls/ref client "discovered" 0)
+  (let [pointers (mapv #(ls/ref client (str "pointer/" %) "discovered") (range 50))]
+    (doseq [pointer (take transaction-count (cycle pointers))]
+      (ls/dosync (alter (ls/ref client @pointer) inc)))))

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,6 +41,14 @@ public final class ForcedRecovery implements Closeable {
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
 
   /**
+   * A server counts a shard as reachable for four failure timeouts after its start or the last
+   * leader.
+   */
+  private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration SETTLING_INTERVAL = Duration.ofMillis(200);
+
+  /**
    * Raft's order of the logs of one history. A running replica is preferred to an equal quarantined
    * one.
    */
@@ -64,6 +73,7 @@ public final class ForcedRecovery implements Closeable {
   private final List<Step> steps = new ArrayList<>();
   private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
   private int highestEpoch;
+  private boolean hasRecentLeader;
 
   private ForcedRecovery(ClusterAdmin admin, List<Integer> historyNodeIds) throws IOException {
     this.admin = admin;
@@ -78,6 +88,18 @@ public final class ForcedRecovery implements Closeable {
    *     these nodes that has a copy
    */
   public static ForcedRecovery plan(ClusterAdmin admin, List<Integer> historyNodeIds)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + SETTLING_TIMEOUT.toNanos();
+    ForcedRecovery recovery = createPlan(admin, historyNodeIds);
+    while (recovery.hasRecentLeader && System.nanoTime() - deadlineNanos < 0) {
+      recovery.close();
+      LockSupport.parkNanos(SETTLING_INTERVAL.toNanos());
+      recovery = createPlan(admin, historyNodeIds);
+    }
+    return recovery;
+  }
+
+  private static ForcedRecovery createPlan(ClusterAdmin admin, List<Integer> historyNodeIds)
       throws IOException {
     ForcedRecovery recovery = new ForcedRecovery(admin, historyNodeIds);
     try {
@@ -158,7 +180,9 @@ public final class ForcedRecovery implements Closeable {
       highestEpoch = Math.max(highestEpoch, Epochs.getEpoch(survivor.lastTerm()));
     }
     for (ClusterStatus.Shard shard : status.shards()) {
-      if (shard.leader() == null && !reachableShards.contains(shard.id())) {
+      if (shard.leader() == null && reachableShards.contains(shard.id())) {
+        hasRecentLeader = true;
+      } else if (shard.leader() == null) {
         planStep(shard, survivors.stream().filter(copy -> copy.shard() == shard.id()).toList());
       }
     }

@@ -138,4 +138,17 @@ class ForceCommandTest {
       }
     }
   }
+
+  @Test
+  void plansAtOnceAfterAServerHasStarted() throws IOException {
+    try (TestCluster cluster = startCluster(3, 3)) {
+      cluster.awaitHealthy();
+      cluster.kill(1);
+      cluster.kill(2);
+      cluster.restart(0);
+      assertThat(runForce(cluster, "--dry-run").requireOutput())
+          .contains("CONTINUES FROM")
+          .doesNotContain("left alone");
+    }
+  }
 }

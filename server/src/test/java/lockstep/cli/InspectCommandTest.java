@@ -233,4 +233,14 @@ class InspectCommandTest {
           .contains("set LC_ALL to a UTF-8 locale");
     }
   }
+
+  @Test
+  void busiestCountsAKeyThatTransactionsDiscover() throws IOException {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("write-discovered-key!", 1000);
+      assertThat(runCommand(cluster, "inspect", "busiest", "--limit", 1).output())
+          .contains("discovered");
+    }
+  }
 }

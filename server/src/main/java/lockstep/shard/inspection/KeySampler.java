@@ -8,17 +8,22 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 
-/** Remembers the names in a random sample of a leader's recent messages. */
+/**
+ * Remembers the names in a random sample of a leader's recent reads, channel operations and
+ * transactions.
+ */
 public final class KeySampler {
   /** One message in this many is sampled, at irregular intervals so that no pattern is missed. */
   private static final int MEAN_INTERVAL = 32;
 
   private static final int MAX_SAMPLES = 256;
-  private static final int MAX_NAMES_PER_SAMPLE = 16;
+  private static final int MAX_NAMES = 16 * MAX_SAMPLES;
   private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Sample(long nanos, List<ObjectName> names) {}
@@ -31,39 +36,53 @@ public final class KeySampler {
   private long startNanos;
 
   private int countdown = MEAN_INTERVAL;
+  private int nameCount;
 
   public KeySampler(LongSupplier clock) {
     this.clock = clock;
     startNanos = clock.getAsLong();
   }
 
+  /** Ignores a transaction, whose keys are known only once it has run. */
   public void observeMessage(ClientMessage.ShardMessage message) {
     if (--countdown == 0) {
-      addSample(message);
+      addSample(findNames(message));
     }
   }
 
-  private void addSample(ClientMessage.ShardMessage message) {
-    countdown = random.nextInt(1, 2 * MEAN_INTERVAL);
-    samples.add(new Sample(clock.getAsLong(), findNames(message)));
-    if (samples.size() > MAX_SAMPLES) {
-      startNanos = samples.remove().nanos();
+  /**
+   * Counts a finished run of a call for {@code usedKeys}, which may repeat, and the channels of
+   * {@code puts}.
+   */
+  public void observeRun(List<ObjectName> usedKeys, List<Evaluation.Put> puts) {
+    if (--countdown == 0) {
+      addSample(
+          Stream.concat(usedKeys.stream(), puts.stream().map(Evaluation.Put::channel))
+              .distinct()
+              .toList());
     }
+  }
+
+  private void addSample(List<ObjectName> names) {
+    countdown = random.nextInt(1, 2 * MEAN_INTERVAL);
+    if (names.isEmpty()) {
+      return;
+    }
+    while (samples.size() >= MAX_SAMPLES || nameCount > MAX_NAMES) {
+      Sample oldest = samples.remove();
+      startNanos = oldest.nanos();
+      nameCount -= oldest.names().size();
+    }
+    samples.add(new Sample(clock.getAsLong(), names));
+    nameCount += names.size();
   }
 
   private static List<ObjectName> findNames(ClientMessage.ShardMessage message) {
     if (message instanceof ClientMessage.Read read) {
       return List.of(read.name());
     }
-    Operation operation =
-        message instanceof ClientMessage.Request request ? request.operation() : null;
-    if (operation instanceof Operation.Transact transact) {
-      List<ObjectName> keys = transact.keys();
-      return keys.size() <= MAX_NAMES_PER_SAMPLE
-          ? keys
-          : List.copyOf(keys.subList(0, MAX_NAMES_PER_SAMPLE));
-    }
-    return operation instanceof Operation.ChannelOperation onChannel
+    return message instanceof ClientMessage.Request request
+            && request.operation() instanceof Operation.ChannelOperation onChannel
         ? List.of(onChannel.channel())
         : List.of();
   }

@@ -60,12 +60,16 @@ final class CallRunner {
   Evaluation evaluateCall(Call call, TransactionView view) {
     Evaluation evaluation = evaluator.evaluate(call, view);
     if (!(evaluation instanceof Evaluation.Completed completed)) {
+      if (evaluation instanceof Evaluation.Failed) {
+        log.keySampler.observeRun(view.getUsedKeys(), List.of());
+      }
       return evaluation;
     }
     List<ObjectName> fullChannels = view.listFullChannels(completed);
     if (!fullChannels.isEmpty()) {
       return new Evaluation.NeedsKeys(List.of(), fullChannels);
     }
+    log.keySampler.observeRun(view.getUsedKeys(), completed.puts());
     Result.Failed violation = Outcomes.findViolation(completed, call, view);
     if (violation == null) {
       violation = ShortageChecks.findViolation(log, completed, view);

@@ -14,7 +14,6 @@ import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelListener;
-import lockstep.shard.inspection.KeySampler;
 import lockstep.shard.inspection.ShardInspector;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
@@ -31,7 +30,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ExpiryTimer expiryTimer;
   private final BundleManager bundles;
   private final ReadResponder reads;
-  private final KeySampler keySampler;
+
   private final WatchStreams watches;
   private final TransactionLeader transactions;
   private final RequestAdmission admission;
@@ -55,7 +54,7 @@ public final class LeaderDispatcher implements ShardLeader {
             transactions.channelChanges,
             transactions.clock,
             options.maxBatchSize());
-    keySampler = new KeySampler(context::nanoTime);
+
     watches = new WatchStreams(log, gateway);
     reads = new ReadResponder(log, transactions.scheduler, transactions.releaseWaiters, watches);
     admission =
@@ -94,7 +93,7 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     startTerm();
-    keySampler.observeMessage(message);
+    log.keySampler.observeMessage(message);
     if (message instanceof ClientMessage.Query read) {
       reads.handleRead(client, read);
     } else if (message instanceof ClientMessage.Attach attach) {
@@ -150,7 +149,7 @@ public final class LeaderDispatcher implements ShardLeader {
 
   @Override
   public Supplier<ShardReport> inspect(ShardQuery query) {
-    return ShardInspector.captureReport(query, log.state, keySampler, gateway::findHost);
+    return ShardInspector.captureReport(query, log.state, log.keySampler, gateway::findHost);
   }
 
   @Override
