@@ -115,15 +115,16 @@
       (is (= (sort values) values))
       (is (= (range 1000) (sort (concat values @other-values)))))))
 
-(deftest transaction-follows-the-puts-of-its-thread-while-the-client-holds-a-value
-  (doseq [acknowledges? [false true]]
+(deftest transaction-follows-the-puts-of-its-client-while-the-client-holds-a-value
+  (doseq [acknowledges? [false true]
+          call [#(%) (comp await-value future-call)]]
     (let [channel (doto (lsa/chan *client* (create-name) 100) (lsa/put! {:id 1}))
           task (take-value channel)
           padding (apply str (repeat 1000000 "x"))]
       (dotimes [_ 30] (a/put! channel padding))
-      (if acknowledges?
-        (ls/dosync (lsa/ack! channel task) (lsa/put! channel :end))
-        (ls/dosync (lsa/put! channel :end)))
+      (call #(if acknowledges?
+               (ls/dosync (lsa/ack! channel task) (lsa/put! channel :end))
+               (ls/dosync (lsa/put! channel :end))))
       (let [port (lsa/auto-ack channel)]
         (is (= 30 (count (take-while string? (repeatedly #(take-value port)))))))
       (lsa/delete! channel))))

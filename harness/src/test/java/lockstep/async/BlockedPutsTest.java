@@ -19,9 +19,6 @@ class BlockedPutsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a put that precedes the ack! of a revoked delivery waits for room",
-      withExceptions = AssertionError.class)
   void requeueThatPutsFirstIsRefusedAfterNack() {
     assertThat(runScenario("get-revoked-requeue-error", true))
         .hasToString(":lockstep/delivery-revoked");

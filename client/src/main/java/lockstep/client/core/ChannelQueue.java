@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -520,27 +521,35 @@ final class ChannelQueue implements Request.Holder {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
     }
     scheduler.registerDeadline(retryTime);
-    removeCommands(
-            command -> {
-              scheduler.registerDeadline(
-                  command.deadline <= now ? ClientScheduler.NEVER : command.deadline);
-              return command.deadline <= now;
-            })
-        .forEach(command -> command.fail(session.createTimeoutFailure(command)));
+    entries.values().forEach(entry -> registerFutureDeadline(entry.command, now));
+    followers.forEach(follower -> registerFutureDeadline(follower.transaction, now));
+    failCommands(command -> command.deadline <= now, session::createTimeoutFailure);
     advance();
+  }
+
+  private void registerFutureDeadline(ClientCommand command, long now) {
+    if (command.deadline > now) {
+      scheduler.registerDeadline(command.deadline);
+    }
   }
 
   void failAll(RequestFailure failure) {
-    removeCommands(command -> true).forEach(command -> command.fail(failure));
+    failCommands(command -> true, command -> failure);
     advance();
   }
 
-  private List<ClientCommand> removeCommands(Predicate<ClientCommand> predicate) {
-    List<ClientCommand> removed = new ArrayList<>();
-    entries.values().removeIf(entry -> predicate.test(entry.command) && removed.add(entry.command));
-    passingEntries.keySet().retainAll(entries.keySet());
-    removeFollowers(follower -> predicate.test(follower.transaction))
-        .forEach(follower -> removed.add(follower.transaction));
-    return removed;
+  private void failCommands(
+      Predicate<ClientCommand> filter, Function<ClientCommand, RequestFailure> failureFactory) {
+    List<ClientCommand> commands =
+        entries.values().stream().map(Entry::command).filter(filter).toList();
+    entries.values().removeIf(entry -> filter.test(entry.command));
+    passingEntries.values().removeIf(entry -> filter.test(entry.command));
+    commands.forEach(command -> command.fail(failureFactory.apply(command)));
+    for (Follower follower : removeFollowers(follower -> filter.test(follower.transaction))) {
+      // One that follows many channels is sent before the puts of all are admitted.
+      if (follower.transaction.isUnsent()) {
+        follower.transaction.failUnsent(failureFactory.apply(follower.transaction));
+      }
+    }
   }
 }

@@ -344,6 +344,18 @@ class QueuedPutsTest {
   }
 
   @Test
+  void sentTransactionThatWaitedForManyChannelsHasAnUnknownOutcome() {
+    sendPuts(Limits.MAX_TRANSACTION_PUTS + 1);
+    handler.areKeysPredicted = true;
+    client.submit(
+        createTransaction(1, List.of(), List.of()), null, TimeUnit.SECONDS.toNanos(1), handler);
+    leader.drain();
+    leader.reply(1, DONE);
+    cluster.advanceMillis(2000);
+    assertThat(handler.events).containsExactly(RequestFailure.Kind.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void transactionFollowsAPutWhoseSuccessorWasCancelled() {
     queueOnePut();
     client.submit(LARGE_PUT, null, NO_TIMEOUT, putHandler).cancel();
