@@ -71,6 +71,16 @@ final class TlsPeerVerifier extends ChannelInboundHandlerAdapter {
       connection.closeAsRefused("the peer presented no certificate");
       return;
     }
+    // A server that resumes a TLS session checks the expiry only now, and closes without an alert.
+    Certificate[] ownChain = sslHandler.engine().getSession().getLocalCertificates();
+    if (sslHandler.engine().getUseClientMode()
+        && ownChain != null
+        && ownChain[0] instanceof X509Certificate own
+        && Instant.now().isAfter(own.getNotAfter().toInstant())) {
+      connection.closeAsRefused(
+          "the certificate of this process expired at " + own.getNotAfter().toInstant());
+      return;
+    }
     verifyPeriodically();
     connection.open(peerChain[0].getSubjectX500Principal().getName());
   }

@@ -6,7 +6,6 @@ import clojure.java.api.Clojure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions that follow a put that cannot complete. */
 class BlockedPutsTest {

@@ -121,10 +121,9 @@ class MutualTlsTest {
 
   @Test
   void namesTheCauseWhenOnlyOneSideUsesTls() throws Exception {
-    assertThat(connect(new NettyNetwork(), address).closeReason.get()).contains("requires TLS");
+    assertThat(connect(new NettyNetwork(), address).awaitRefusal()).contains("requires TLS");
     Address plain = startEchoServer(new NettyNetwork());
-    assertThat(connect(createClientNetwork(), plain).closeReason.get())
-        .contains("does not use TLS");
+    assertThat(connect(createClientNetwork(), plain).awaitRefusal()).contains("does not use TLS");
     assertThat(acceptedPrincipals).isEmpty();
   }
 
@@ -135,7 +134,7 @@ class MutualTlsTest {
         List.of(List.of(authority), List.<CertificateAuthority>of())) {
       Path file = other.issueCredential(CLIENT, "app", ONE_DAY, trusted);
       Endpoint client = connect(createNetwork(file, CLIENT), address);
-      assertThat(client.closeReason.get()).contains("TLS");
+      assertThat(client.awaitRefusal()).contains("TLS");
       assertThat(client.reply).isNotDone();
     }
     assertThat(acceptedPrincipals).isEmpty();
@@ -165,7 +164,7 @@ class MutualTlsTest {
   @Test
   void refusesAServerThatPresentsAClientCredential() throws Exception {
     Endpoint client = connect(createClientNetwork(), startEchoServer(createClientNetwork()));
-    assertThat(client.closeReason.get()).contains("TLS handshake failed");
+    assertThat(client.awaitRefusal()).contains("TLS handshake failed");
     assertThat(client.connection).isNull();
   }
 
@@ -177,7 +176,7 @@ class MutualTlsTest {
     established.reply.get(30, SECONDS);
     established.closeReason.get();
     Endpoint late = connect(network, address);
-    late.closeReason.get();
+    late.awaitRefusal();
     assertThat(late.reply).isNotDone();
     assertThat(acceptedPrincipals).hasSize(1);
     assertThatThrownBy(() -> createNetwork(file, CLIENT)).hasMessageContaining("expired at");
@@ -337,6 +336,7 @@ class MutualTlsTest {
   private static class Endpoint implements ConnectionHandler {
     final CompletableFuture<byte[]> reply = new CompletableFuture<>();
     final CompletableFuture<String> closeReason = new CompletableFuture<>();
+    volatile boolean isRefused;
     volatile Connection connection;
 
     @Override
@@ -347,6 +347,17 @@ class MutualTlsTest {
     @Override
     public void handleFrame(byte[] frame, int length) {
       reply.complete(Arrays.copyOf(frame, length));
+    }
+
+    String awaitRefusal() throws Exception {
+      String reason = closeReason.get();
+      assertThat(isRefused).as("whether '%s' is a refusal", reason).isTrue();
+      return reason;
+    }
+
+    @Override
+    public void handleTlsRefusal() {
+      isRefused = true;
     }
 
     @Override

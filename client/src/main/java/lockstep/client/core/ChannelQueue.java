@@ -1,14 +1,13 @@
 package lockstep.client.core;
 
-import java.util.function.Function;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import lockstep.client.core.ChannelWrite.State;
 import lockstep.protocol.FailureKind;
