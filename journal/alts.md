@@ -1,5 +1,7 @@
 # alts! on a remote channel
 
+The poll timeout, the lookahead, the sweep and unbuffered puts below are [superseded](takes-end-with-an-answer.md).
+
 ## Problem
 
 In core.async a channel completes a clause by locking the `alts!`, checking that it is still active,
