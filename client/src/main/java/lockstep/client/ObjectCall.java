@@ -80,9 +80,13 @@ final class ObjectCall implements ResultHandler {
     runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
   }
 
+  private ClientMemoryBudget.Share getMemoryShare() {
+    return runtime.getCore().getBudget().requests.forHolder(target.getName());
+  }
+
   /** Charges this unsent call to the budget, or fails it and returns false. */
   boolean tryReserveMemory() {
-    ClientMemoryBudget.Share share = runtime.getCore().getBudget().requests;
+    ClientMemoryBudget.Share share = getMemoryShare();
     RequestFailure refusal = share.findRefusal();
     if (refusal != null) {
       completeWithFailure(refusal);
@@ -97,7 +101,7 @@ final class ObjectCall implements ResultHandler {
   void resume(boolean isOvertaken) {
     try {
       if (reservedBytes > 0) {
-        runtime.getCore().getBudget().requests.addUsage(-reservedBytes);
+        getMemoryShare().addUsage(-reservedBytes);
         reservedBytes = 0;
       } else if (isOvertaken) {
         throw new LockstepException(

@@ -58,7 +58,7 @@ final class WatchNotifier implements WatchHandler {
       IFn callback,
       Consumer<WatchNotifier> endListener) {
     this.runtime = runtime;
-    this.memory = runtime.getCore().getBudget().watches;
+    this.memory = runtime.getCore().getBudget().watches.forHolder(target.getName());
     this.target = target;
     this.key = key;
     this.callback = callback;

@@ -34,17 +34,20 @@
   (let [channel (lsa/auto-ack (lsa/chan client "puts" 1))
         put-count (repeat-until-refused "large puts:" #(a/put! channel [% large-value]))]
     (println "waiting put:" (a/>!! (lsa/chan client "other" 1) :value))
+    (println "other put:" (a/put! (lsa/chan client "idle" 1) :value))
     (println "puts in order:"
              (= (range put-count) (repeatedly put-count #(first (a/<!! channel)))))
     (repeat-until-refused "small puts:" #(a/put! channel %))))
 
 (defn- overload-takes [client]
   (let [channel (lsa/chan client "takes")]
-    (repeat-until-refused "takes:" (fn [_] (a/take! channel identity)))))
+    (repeat-until-refused "takes:" (fn [_] (a/take! channel identity)))
+    (println "other request:" @(ls/atom client "idle-atom" :value))))
 
 (defn- overload-deliveries [client]
   (let [channel (lsa/chan client "deliveries" 1)]
-    (repeat-until-refused "deliveries:" (fn [_] (a/>!! channel large-value) (a/<!! channel)))))
+    (repeat-until-refused "deliveries:" (fn [_] (a/>!! channel large-value) (a/<!! channel)))
+    (println "other take:" (a/<!! (doto (lsa/chan client "small" 1) (a/>!! :value))))))
 
 (defn- overload-decoded-values [client]
   (let [channel (lsa/chan client "decoded" 1)
@@ -75,6 +78,7 @@
     (doseq [key (range 4)]
       (add-watch busy key (fn [_ _ _ [index]] @release (when (= 1500 index) (deliver last-index index)))))
     (dotimes [_ 1500] (swap! busy update 0 inc))
+    (add-watch (ls/atom client "idle-watched" 0) :key (fn [& _]))
     (deliver release true)
     (println "last event:" @last-index (deref skip-report 0 :unreported))
     (repeat-until-refused "watches:" #(add-watch (ls/atom client (str %) large-value) :key (fn [& _])))))

@@ -23,6 +23,9 @@ class ClientHeapTest {
           .contains(
               "large puts: :lockstep/limit-exceeded",
               "waiting put: true",
+              "other put: true",
+              "other request: :value",
+              "other take: :value",
               "puts in order: true",
               "small puts: :lockstep/limit-exceeded",
               "takes: :lockstep/limit-exceeded",

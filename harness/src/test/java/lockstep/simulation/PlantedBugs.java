@@ -135,6 +135,33 @@ final class PlantedBugs {
               }
             }"""),
         new PlantedBug(
+            "a cancelled take does not wait for the shard",
+            "client.core.TakeQueue",
+            "take.state = Take.State.CANCELLED; cancelledCount++;",
+            "requestedTakes.remove(take); take.complete(TakeHandler::handleEmpty); startReset();"),
+        new PlantedBug(
+            "a cancelled take passes its value to a later take",
+            "client.core.TakeQueue",
+            "endRequestedTake(requestedTakes.remove(), handlerCall);",
+            "Take take = requestedTakes.stream().filter(other -> other.state =="
+                + " Take.State.WAITING).findFirst().orElse(requestedTakes.element());"
+                + " requestedTakes.remove(take); endRequestedTake(take, handlerCall);"),
+        new PlantedBug(
+            "the default of alts! wins over an unanswered shard",
+            "client.core.RemoteClause",
+            "selection.mode != Selection.Mode.DEFAULT && isTransient(failure)",
+            "isTransient(failure)"),
+        new PlantedBug(
+            "another clause can win while a poll is unanswered",
+            "client.core.Selection",
+            "if (lockOwner != null && !lockOwner.equals(owner)) {",
+            "if (false) {"),
+        new PlantedBug(
+            "a notice that no clause uses is not passed on",
+            "client.core.ParkedTakes",
+            "new Operation.ReduceNotices(channel, 1),",
+            "new Operation.ReduceNotices(channel, 0),"),
+        new PlantedBug(
             "an abandon answers \"not applied\" for a request that took effect",
             "shard.leader.RequestAdmission",
             "} else { resendResult(state, sequence); } return true;",

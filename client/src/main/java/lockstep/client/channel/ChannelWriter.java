@@ -102,7 +102,7 @@ final class ChannelWriter {
   /** Throws if the client is closed, or its pending puts have filled their share of the budget. */
   private void requireAdmission(boolean isCallerWaiting) {
     channels.requireOpen(this::describePut);
-    ClientMemoryBudget.Share share = channels.core.getBudget().puts;
+    ClientMemoryBudget.Share share = channels.core.getBudget().puts.forHolder(name);
     ClientRuntime.throwIfRefused(
         isCallerWaiting ? share.findRefusalOfWaitingCaller() : share.findRefusal(),
         this::describePut);

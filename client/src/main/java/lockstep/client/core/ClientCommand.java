@@ -12,6 +12,9 @@ abstract class ClientCommand {
   /** What this command uses of the {@link ClientMemoryBudget} until it completes. */
   int reservedBytes;
 
+  /** The view to which that was charged. */
+  ClientMemoryBudget.@Nullable Share share;
+
   /** Whether that is part of the share of puts, and not of requests. */
   boolean usesPutShare;
 

@@ -34,6 +34,9 @@ public final class ClientCore {
   /** The heap that a client with a budget of its own assumes, on any machine. */
   private static final long NOMINAL_HEAP_BYTES = 6L << 30;
 
+  /** Stands in the budget for scans, and for transactions that predict no key. */
+  private static final ObjectName UNNAMED_HOLDER = ObjectName.of("lockstep/unnamed");
+
   private final EventLoop loop;
   private final ClientScheduler scheduler;
   private final CommandQueue commands;
@@ -113,9 +116,9 @@ public final class ClientCore {
       // Bounded by the deliveries held, and needed to drain the puts that fill the queue.
       commands.add(request);
     } else if (operation.isPut() || operation instanceof Operation.PutAll) {
-      commands.addPut(request, request.getEncodedBytes());
+      commands.addPut(request, getHolder(operation), request.getEncodedBytes());
     } else {
-      commands.addBounded(request, request.getEncodedBytes());
+      commands.addBounded(request, getHolder(operation), request.getEncodedBytes());
     }
     return request;
   }
@@ -128,6 +131,14 @@ public final class ClientCore {
     return ChannelWrite.isWrite(operation)
         ? new ChannelWrite(commands, operation, timeoutNanos, handler)
         : new Request(commands, operation, timeoutNanos, handler);
+  }
+
+  /** Returns the name to which the budget attributes {@code operation}. */
+  private static ObjectName getHolder(Operation operation) {
+    if (operation instanceof Operation.Transact transact && !transact.keys().isEmpty()) {
+      return transact.keys().get(0);
+    }
+    return operation instanceof Operation.ChannelOperation other ? other.channel() : UNNAMED_HOLDER;
   }
 
   private static @Nullable String describeExcess(Operation operation, byte @Nullable [] bundle) {
@@ -152,13 +163,13 @@ public final class ClientCore {
 
   /** Reads an atom or a ref, linearizably. */
   public void read(ObjectName name, long timeoutNanos, ReadHandler handler) {
-    commands.addBounded(new Read(commands, name, timeoutNanos, handler), 0);
+    commands.addBounded(new Read(commands, name, timeoutNanos, handler), name, 0);
   }
 
   /** Reads one page of a scan. Its shard must be below {@link #getShardCount}. */
   public void readPage(PageRequest request, long timeoutNanos, PageHandler handler) {
     commands.addBounded(
-        new PageRead(commands, request, timeoutNanos, handler), request.prefix().length);
+        new PageRead(commands, request, timeoutNanos, handler), UNNAMED_HOLDER, request.prefix().length);
   }
 
   /**
@@ -167,13 +178,13 @@ public final class ClientCore {
    */
   public Cancellable take(ObjectName channel, TakeHandler handler) {
     Take take = new Take(commands, channel, handler);
-    commands.addTake(take);
+    commands.addTake(take, channel);
     return take;
   }
 
   /** Takes one value if the channel has one. After an unknown outcome, any value is redelivered. */
   public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
-    commands.addTake(new Poll(commands, channel, timeoutNanos, handler));
+    commands.addTake(new Poll(commands, channel, timeoutNanos, handler), channel);
   }
 
   /**
@@ -196,7 +207,7 @@ public final class ClientCore {
       ObjectName channel, boolean canPark, long timeoutNanos, PutReservation.Handler handler) {
     PutReservation reservation =
         new PutReservation(commands, router, channel, canPark, timeoutNanos, handler);
-    commands.addBounded(reservation.request, 0);
+    commands.addBounded(reservation.request, channel, 0);
     return reservation;
   }
 
@@ -209,7 +220,7 @@ public final class ClientCore {
   public Cancellable watch(
       ObjectName name, @Nullable ObjectKind kind, long timeoutNanos, WatchHandler handler) {
     WatchCursor watch = new WatchCursor(commands, name, kind, timeoutNanos, handler);
-    commands.addBounded(watch, 0);
+    commands.addBounded(watch, name, 0);
     return watch;
   }
 

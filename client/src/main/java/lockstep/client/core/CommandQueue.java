@@ -3,6 +3,7 @@ package lockstep.client.core;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,40 +43,38 @@ final class CommandQueue {
     this.consumer = consumer;
   }
 
-  /** Adds {@code command}, or fails it if the budget's share of requests is full. */
-  void addBounded(ClientCommand command, int payloadBytes) {
-    RequestFailure refusal = budget.requests.findRefusal();
+  /** Adds {@code command}, or fails it if the share of requests is full for {@code holder}. */
+  void addBounded(ClientCommand command, ObjectName holder, int payloadBytes) {
+    ClientMemoryBudget.Share share = budget.requests.forHolder(holder);
+    RequestFailure refusal = share.findRefusal();
     if (refusal == null) {
-      addCharged(command, payloadBytes);
+      addCharged(command, share, payloadBytes);
     } else {
       refuse(command, refusal.message());
     }
   }
 
   /** Adds a take or a poll, or fails it if the application holds too many values. */
-  void addTake(ClientCommand command) {
-    RequestFailure refusal = budget.deliveries.findRefusal();
+  void addTake(ClientCommand command, ObjectName channel) {
+    RequestFailure refusal = budget.deliveries.forHolder(channel).findRefusal();
     if (refusal == null) {
-      addBounded(command, 0);
+      addBounded(command, channel, 0);
     } else {
       refuse(command, refusal.message());
     }
   }
 
   /** Adds a put. Its caller has checked the budget, because a refusal must not be overtaken. */
-  void addPut(ClientCommand command, int payloadBytes) {
+  void addPut(ClientCommand command, ObjectName channel, int payloadBytes) {
     command.usesPutShare = true;
-    addCharged(command, payloadBytes);
+    addCharged(command, budget.puts.forHolder(channel), payloadBytes);
   }
 
-  private void addCharged(ClientCommand command, int payloadBytes) {
+  private void addCharged(ClientCommand command, ClientMemoryBudget.Share share, int payloadBytes) {
     command.reservedBytes = ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes;
-    getShare(command).addUsage(command.reservedBytes);
+    command.share = share;
+    share.addUsage(command.reservedBytes);
     add(command);
-  }
-
-  private ClientMemoryBudget.Share getShare(ClientCommand command) {
-    return command.usesPutShare ? budget.puts : budget.requests;
   }
 
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
@@ -140,9 +139,12 @@ final class CommandQueue {
   void release(ClientCommand command) {
     int byteCount = command.reservedBytes;
     command.reservedBytes = 0;
+    if (command.share != null) {
+      command.share.addHolderUsage(-byteCount);
+    }
     if (shutdownFailure != null) {
       // Any thread can get here now.
-      getShare(command).addUsage(-byteCount);
+      (command.usesPutShare ? budget.puts : budget.requests).addUsage(-byteCount);
       return;
     }
     if (command.startTime != ClientScheduler.NEVER) {

@@ -121,7 +121,8 @@ final class TakeClause extends RemoteClause {
                   handler.handleFailure(failure);
                 }
               }
-            }));
+            }),
+        channel);
     return true;
   }
 

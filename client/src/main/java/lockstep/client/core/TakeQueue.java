@@ -41,6 +41,7 @@ final class TakeQueue {
 
   final ObjectName channel;
   private final Takers takers;
+  private final ClientMemoryBudget.Share memory;
   private final ClientSession session;
 
   /** The takes whose demand was submitted, oldest first. */
@@ -51,8 +52,10 @@ final class TakeQueue {
 
   private State state = State.ACTIVE;
 
-  /** The count of {@link #requestedTakes} that are cancelled. */
+  /** The counts of {@link #requestedTakes} that are cancelled and withdrawing. */
   private int cancelledCount;
+
+  private int withdrawingCount;
 
   /** Whether the last {@link Operation.AddDemand} found a promise channel. */
   private boolean isPromise;
@@ -71,6 +74,7 @@ final class TakeQueue {
     this.takers = takers;
     this.session = takers.session;
     this.channel = channel;
+    this.memory = takers.memory.forHolder(channel);
   }
 
   boolean isUnused() {
@@ -117,7 +121,7 @@ final class TakeQueue {
     if (delivery.id().isPromised()) {
       // One copy of a promised value serves every take.
       endAllTakes(handlerCall, /* usedDemand= */ 1);
-    } else if (state == State.GIVING_BACK || requestedTakes.isEmpty() || takers.memory.isFull()) {
+    } else if (state == State.GIVING_BACK || requestedTakes.isEmpty() || memory.isFull()) {
       startReset();
       state = State.GIVING_BACK;
       takers.giveBack(delivery);
@@ -171,6 +175,7 @@ final class TakeQueue {
   /** Completes {@code take}, which has left {@link #requestedTakes}. */
   private void endRequestedTake(Take take, Consumer<TakeHandler> handlerCall) {
     cancelledCount -= take.state == Take.State.CANCELLED ? 1 : 0;
+    withdrawingCount -= take.state == Take.State.WITHDRAWING ? 1 : 0;
     take.complete(handlerCall);
   }
 
@@ -180,7 +185,7 @@ final class TakeQueue {
       return;
     }
     withdrawCancelledTakes();
-    long freeCount = takers.memory.countFreeItems(lastValueBytes) - requestedTakes.size();
+    long freeCount = memory.countFreeItems(lastValueBytes) - requestedTakes.size();
     int count = (int) Math.min(unrequestedTakes.size(), Math.max(freeCount, 0));
     for (; count > 0; count -= MAX_DEMAND_PER_REQUEST) {
       addDemand(Math.min(count, MAX_DEMAND_PER_REQUEST));
@@ -226,29 +231,31 @@ final class TakeQueue {
 
   /** Submits one withdrawal for each run of adjacent cancelled takes. */
   private void withdrawCancelledTakes() {
+    int laterWaitingCount = requestedTakes.size() - cancelledCount - withdrawingCount;
     List<Take> run = new ArrayList<>(0);
     for (Iterator<Take> iterator = requestedTakes.iterator(); cancelledCount > 0; ) {
       Take take = iterator.next();
       if (take.state == Take.State.CANCELLED) {
         take.state = Take.State.WITHDRAWING;
         cancelledCount--;
+        withdrawingCount++;
         run.add(take);
       } else if (take.state == Take.State.WAITING) {
-        withdrawTakes(run);
+        withdrawTakes(run, laterWaitingCount--);
       }
     }
-    withdrawTakes(run);
+    withdrawTakes(run, laterWaitingCount);
   }
 
-  /** Empties {@code run}. */
-  private void withdrawTakes(List<Take> run) {
+  /** Empties {@code run}. The shard keeps the demand of the takes behind it, visible to puts. */
+  private void withdrawTakes(List<Take> run, int laterWaitingCount) {
     if (run.isEmpty()) {
       return;
     }
     List<Take> takes = new ArrayList<>(run);
     run.clear();
     session.submitBound(
-        new Operation.ReduceDemand(channel, takes.size(), 0),
+        new Operation.ReduceDemand(channel, takes.size(), laterWaitingCount),
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
@@ -319,7 +326,7 @@ final class TakeQueue {
   private void awaitBudget() {
     long now = takers.scheduler.getTime();
     budgetDeadline = Math.min(budgetDeadline, now + BUDGET_TIMEOUT_NANOS);
-    RequestFailure refusal = now < budgetDeadline ? null : takers.memory.findRefusal();
+    RequestFailure refusal = now < budgetDeadline ? null : memory.findRefusal();
     if (refusal != null) {
       budgetDeadline = ClientScheduler.NEVER;
       endUnrequestedTakes(handler -> handler.handleFailure(refusal));

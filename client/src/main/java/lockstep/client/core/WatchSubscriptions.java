@@ -179,7 +179,7 @@ final class WatchSubscriptions {
       long addedBytes =
           (newValue == null ? 0L : newValue.length) - (value == null ? 0 : value.length);
       if (addedBytes != 0) {
-        budget.watches.addUsage(addedBytes);
+        budget.watches.forHolder(name).addUsage(addedBytes);
         budget.watchedValues.addUsage(addedBytes);
       }
       value = newValue;

@@ -190,6 +190,35 @@ class TakersTest {
   }
 
   @Test
+  void withdrawalLeavesTheDemandOfLaterTakes() {
+    List<Cancellable> takes =
+        IntStream.range(0, 5).mapToObj(index -> client.take(CHANNEL, handler)).toList();
+    leader.acceptAttach();
+    leader.drain();
+    IntStream.of(0, 1, 3).forEach(index -> takes.get(index).cancel());
+    assertThat(leader.drainOperations())
+        .containsExactly(
+            new Operation.ReduceDemand(CHANNEL, 2, 2), new Operation.ReduceDemand(CHANNEL, 1, 1));
+    leader.send(createDelivered(1));
+    leader.reply(2, new Result.DemandReduced(1));
+    leader.reply(3, new Result.DemandReduced(1));
+    assertThat(handler.events).containsExactly("value 1", "empty", "empty");
+    assertThat(leader.drainOperations()).isEmpty();
+  }
+
+  @Test
+  void takeGetsItsValueWhileAnotherChannelFillsTheBudget() {
+    ClientMemoryBudget.Share other = client.getBudget().deliveries.forHolder(ObjectName.of("other"));
+    while (!other.isFull()) {
+      other.addUsage(1 << 20);
+    }
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.send(createDelivered(1));
+    assertThat(handler.events).containsExactly("value 1");
+  }
+
+  @Test
   void revokesDeliveriesAndRenewsDemandWhenTheTakerExpires() {
     client.take(CHANNEL, handler);
     client.take(CHANNEL, handler);
