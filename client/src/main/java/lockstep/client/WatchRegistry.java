@@ -58,7 +58,8 @@ final class WatchRegistry {
   @SuppressWarnings("ReferenceEquality")
   private boolean tryStartWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     ClientRuntime.throwIfRefused(
-        runtime.getCore().getBudget().watches.forHolder(target.getName()).findRefusal(), () -> "adding a watch to " + target);
+        runtime.getCore().getBudget().watches.forHolder(target.getName()).findRefusal(),
+        () -> "adding a watch to " + target);
     WatchNotifier watch = new WatchNotifier(runtime, target, key, callback, this::unregisterWatch);
     IPersistentMap watches =
         watchesByHandle.merge(

@@ -169,7 +169,9 @@ public final class ClientCore {
   /** Reads one page of a scan. Its shard must be below {@link #getShardCount}. */
   public void readPage(PageRequest request, long timeoutNanos, PageHandler handler) {
     commands.addBounded(
-        new PageRead(commands, request, timeoutNanos, handler), UNNAMED_HOLDER, request.prefix().length);
+        new PageRead(commands, request, timeoutNanos, handler),
+        UNNAMED_HOLDER,
+        request.prefix().length);
   }
 
   /**

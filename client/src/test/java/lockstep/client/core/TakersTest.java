@@ -208,7 +208,8 @@ class TakersTest {
 
   @Test
   void takeGetsItsValueWhileAnotherChannelFillsTheBudget() {
-    ClientMemoryBudget.Share other = client.getBudget().deliveries.forHolder(ObjectName.of("other"));
+    ClientMemoryBudget.Share other =
+        client.getBudget().deliveries.forHolder(ObjectName.of("other"));
     while (!other.isFull()) {
       other.addUsage(1 << 20);
     }

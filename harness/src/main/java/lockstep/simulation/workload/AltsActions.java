@@ -106,6 +106,9 @@ final class AltsActions {
 
   /** The put of a clause that has won. */
   private final class PutHandler implements PutReservation.Handler {
+    /** The put takes effect with its reservation, which can precede a close. */
+    private final long startTime = scheduler.takeTimestamp();
+
     private final Channel channel;
     private final long timeout;
     private final Runnable onEnd;
@@ -121,10 +124,9 @@ final class AltsActions {
       onEnd.run();
       long id = context.history.takeId();
       long value = HistoryRecorder.convertToValue(channel, id);
-      context.recordInvocation(
-          id,
-          List.of(new Effect.Put(channel.id(), value, false)),
-          "a put clause on " + channel.name());
+      context.pendingOperations.put(id, "a put clause on " + channel.name());
+      List<Effect> effects = List.of(new Effect.Put(channel.id(), value, false));
+      context.history.addEvent(new HistoryEvent.Invoked(id, context.clientId, startTime, effects));
       reservation.put(
           ProgramRun.LONG_CODEC.encode(value),
           context.createHandler(
