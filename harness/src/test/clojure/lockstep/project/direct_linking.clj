@@ -8,12 +8,14 @@
 (defmacro catch-error [form]
   `(try ~form (catch Exception e# (or (:type (ex-data e#)) (ex-message e#)))))
 
-(defn- compile-operations []
+(defn- compile-operations
+  "The compiler links an alts! directly only if it has options."
+  []
   (binding [*compiler-options* {:direct-linking true}]
     (eval '{:takes [#(catch-error (a/<!! %)) #(a/<!! (a/go (catch-error (a/<! %))))]
             :puts [#(catch-error (a/>!! % :value)) #(a/<!! (a/go (catch-error (a/>! % :value))))]
-            :selections [#(catch-error (first (a/alts!! [%])))
-                         #(a/<!! (a/go (catch-error (first (a/alts! [%])))))]})))
+            :selections [#(catch-error (first (a/alts!! [%] :priority true)))
+                         #(a/<!! (a/go (catch-error (first (a/alts! [%] :priority true)))))]})))
 
 (def ^:private early-operations (compile-operations))
 
