@@ -2,11 +2,11 @@ package lockstep.client;
 
 import clojure.lang.Util;
 import java.util.List;
-import lockstep.client.core.ClientMemoryBudget;
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.session.ClientMemoryBudget;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.function.CapturedCall;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;

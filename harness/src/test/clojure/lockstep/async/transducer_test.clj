@@ -74,7 +74,7 @@
   (let [channel-name (create-name)
         [plain odd even] (map #(lsa/chan *client* channel-name 8 %) [nil (filter odd?) (filter even?)])]
     (is (= 3 (count (set [plain odd even (lsa/auto-ack odd) (lsa/chan *client* channel-name)]))))
-    (a/>!! plain :task)
+    (a/>!! plain {:id 1})
     (is (nil? (lsa/ack! even (a/<!! odd))))))
 
 (deftest existing-channel-refuses-a-buffer-that-behaves-differently

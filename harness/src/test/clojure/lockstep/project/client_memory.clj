@@ -4,7 +4,7 @@
             [lockstep.async :as lsa]
             [lockstep.core :as ls])
   (:import [java.io Closeable]
-           [lockstep.client.core ClientMemoryBudget$Share]
+           [lockstep.client.session ClientMemoryBudget$Share]
            [lockstep.client.runtime ClientRuntime]))
 
 (set! *warn-on-reflection* true)

@@ -21,7 +21,10 @@ class ArchitectureTest {
 
   /** The packages that the simulator runs on its own loops, network, disks and clock. */
   private static final String[] SANS_IO_PACKAGES = {
+    "lockstep.client.channel.queue..",
+    "lockstep.client.connection..",
     "lockstep.client.core..",
+    "lockstep.client.session..",
     "lockstep.client.delivery..",
     "lockstep.cluster..",
     "lockstep.exchange..",
@@ -82,6 +85,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("lockstep.shard.leader")
+        .check(CLASSES);
+  }
+
+  @Test
+  void theClientSessionKnowsNoKindOfOperation() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("lockstep.client.session", "lockstep.client.connection")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("lockstep\\.protocol\\.Operation\\$.*")
         .check(CLASSES);
   }
 

@@ -124,14 +124,14 @@ final class PlantedBugs {
             "if (false) {"),
         new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
-            "client.core.ClientSession",
+            "client.session.ClientSession",
             "window.getUnanswered().forEach(this::send);",
             """
             for (Request request : window.getUnanswered()) {
               send(request);
-              if (request.operation instanceof Operation.Transact && !request.isAbandoned) {
-                window.add(new Request(
-                    commands, request.operation, request.bundle, ClientScheduler.NEVER, IGNORING_HANDLER));
+              if (request.getOperation() instanceof Operation.Transact && !request.isAbandoned()) {
+                window.add(
+                    new Request(commands, request.getOperation(), ClientScheduler.NEVER, IGNORING_HANDLER));
               }
             }"""),
         new PlantedBug(

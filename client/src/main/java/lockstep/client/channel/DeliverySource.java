@@ -1,8 +1,8 @@
 package lockstep.client.channel;
 
 import java.util.function.Consumer;
-import lockstep.client.core.Cancellable;
-import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientMemoryBudget;
 import lockstep.protocol.DeliveredValue;
 import org.jspecify.annotations.Nullable;
 

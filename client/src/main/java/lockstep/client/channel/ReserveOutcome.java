@@ -2,7 +2,7 @@ package lockstep.client.channel;
 
 import java.util.function.Consumer;
 import lockstep.client.core.PutReservation;
-import lockstep.client.core.RequestFailure;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.Result;
 
 /** How an attempt to reserve room in a channel ended. */

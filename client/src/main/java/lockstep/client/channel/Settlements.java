@@ -1,13 +1,13 @@
 package lockstep.client.channel;
 
 import clojure.lang.Util;
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
 import lockstep.client.delivery.DeliveryLease;
 import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;

@@ -5,8 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import lockstep.client.core.Cancellable;
 import lockstep.client.runtime.ResultFuture;
+import lockstep.client.session.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /**

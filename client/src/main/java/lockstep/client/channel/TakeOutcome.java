@@ -1,9 +1,9 @@
 package lockstep.client.channel;
 
 import java.util.function.Consumer;
-import lockstep.client.core.RequestFailure;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.DeliveredValue;
 
 /** How a take or a poll ended, before its value is decoded. */

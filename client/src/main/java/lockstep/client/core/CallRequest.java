@@ -1,6 +1,13 @@
 package lockstep.client.core;
 
 import java.util.List;
+import lockstep.client.channel.queue.ChannelQueue;
+import lockstep.client.channel.queue.EarlierPuts;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
@@ -66,7 +73,7 @@ final class CallRequest extends Request {
   }
 
   @Override
-  boolean expectsPromptResult() {
+  protected boolean expectsPromptResult() {
     return true;
   }
 
@@ -91,8 +98,7 @@ final class CallRequest extends Request {
         && !transact.isOrdered();
   }
 
-  @Override
-  void start(Router unused) {
+  void start() {
     Operation.Transact transact = getTransact();
     if (!transact.isOrdered()
         && (transact.areKeysPredicted() || !transact.putChannels().isEmpty())) {
@@ -131,7 +137,7 @@ final class CallRequest extends Request {
   private void followPuts(EarlierPuts puts, ObjectName channel, Runnable action) {
     boolean canRequeue =
         getTransact().listAllDeliveries().stream().anyMatch(id -> id.channel().equals(channel));
-    commands.scheduler.registerDeadline(deadline);
+    commands.scheduler.registerDeadline(getDeadline());
     puts.followPuts(channel, canRequeue, action);
   }
 
@@ -216,7 +222,7 @@ final class CallRequest extends Request {
           commands,
           router,
           shardIndex,
-          deadline,
+          getDeadline(),
           hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
     }
   }
@@ -226,12 +232,12 @@ final class CallRequest extends Request {
       fail(RequestFailure.createUnreachable(shard.index));
     } else if (router.isClosing()) {
       fail(RequestFailure.CLIENT_CLOSED);
-    } else if (deadline <= commands.scheduler.getTime()) {
+    } else if (getDeadline() <= commands.scheduler.getTime()) {
       fail(RequestFailure.createUnavailable(shard.describeTimeout(this)));
     } else {
       remainingRedirectCount = hasAnswered ? remainingRedirectCount - 1 : 0;
       redirectTarget = hasAnswered ? shard : null;
-      commands.scheduler.registerDeadline(deadline);
+      commands.scheduler.registerDeadline(getDeadline());
       submitToShard();
     }
   }

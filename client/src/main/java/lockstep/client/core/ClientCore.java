@@ -7,6 +7,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import lockstep.client.channel.queue.ChannelWrite;
+import lockstep.client.connection.ConnectionPool;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientCommand;
+import lockstep.client.session.ClientMemoryBudget;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -255,13 +265,13 @@ public final class ClientCore {
     } else if (router.getShards().isEmpty()) {
       earlyCommands.add(command);
     } else {
-      command.start(router);
+      router.startCommand(command);
     }
   }
 
   private void handleProgress() {
     while (!earlyCommands.isEmpty()) {
-      earlyCommands.remove().start(router);
+      router.startCommand(earlyCommands.remove());
     }
     connected.complete(null);
     if (router.isClosing() && router.getShards().stream().noneMatch(ShardClient::isInUse)) {

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.client.session.FailureHandler;
 import lockstep.protocol.ScanPage;
 
 /** Receives one page of a scan. Exactly one method is called, once, on the event loop. */

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.client.session.CommandQueue;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;

@@ -1,6 +1,9 @@
 package lockstep.client.core;
 
 import java.util.concurrent.CompletableFuture;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -9,7 +12,7 @@ import lockstep.protocol.Result;
  * A take that does not wait for a value. One that is unanswered at its timeout fails with an
  * unknown outcome, and a value that it turns out to have got is redelivered.
  */
-final class Poll extends ClientCommand {
+final class Poll extends RoutedCommand {
   private final CommandQueue commands;
   private final ObjectName channel;
   private final TakeHandler handler;
@@ -30,7 +33,7 @@ final class Poll extends ClientCommand {
   private void submit(ShardSession session) {
     session.requests.submitInternal(
         new Operation.Poll(channel),
-        deadline,
+        getDeadline(),
         new ResultHandler() {
           @Override
           public void handleResult(Result result) {
@@ -74,7 +77,7 @@ final class Poll extends ClientCommand {
   }
 
   @Override
-  void fail(RequestFailure failure) {
+  public void fail(RequestFailure failure) {
     commands.complete(this, () -> handler.handleFailure(failure));
   }
 }

@@ -1,5 +1,8 @@
 package lockstep.client.core;
 
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;

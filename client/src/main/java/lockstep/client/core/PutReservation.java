@@ -1,6 +1,15 @@
 package lockstep.client.core;
 
 import java.util.function.LongFunction;
+import lockstep.client.channel.queue.ChannelWrite;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.LoopAction;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -106,18 +115,12 @@ public final class PutReservation implements Cancellable {
   /** Like {@link #put}. {@code putFactory} gets the reservation's sequence number, or 0. */
   public void submit(LongFunction<Operation> putFactory, ResultHandler handler) {
     commands.add(
-        new ClientCommand(ClientScheduler.NEVER) {
-          @Override
-          void start(Router unused) {
-            isEnded = true;
-            putInReservedRoom(putFactory, handler);
-          }
-
-          @Override
-          void fail(RequestFailure failure) {
-            commands.complete(this, () -> handler.handleFailure(failure));
-          }
-        });
+        new LoopAction(
+            () -> {
+              isEnded = true;
+              putInReservedRoom(putFactory, handler);
+            },
+            failure -> commands.scheduler.callHandler(() -> handler.handleFailure(failure))));
   }
 
   /** The reservation has followed the earlier puts, so this put need not join their queue. */

@@ -1,11 +1,14 @@
 package lockstep.client.core;
 
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.FailureHandler;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 
 /** A read or a page of a scan. It changes nothing, so it is sent again to each new leader. */
-abstract class Query extends ClientCommand {
+abstract class Query extends RoutedCommand {
   final CommandQueue commands;
   final boolean failsFast;
   private final FailureHandler failureHandler;
@@ -26,7 +29,7 @@ abstract class Query extends ClientCommand {
   abstract void complete(ServerMessage reply);
 
   @Override
-  final boolean expectsPromptResult() {
+  protected final boolean expectsPromptResult() {
     return true;
   }
 
@@ -39,7 +42,7 @@ abstract class Query extends ClientCommand {
   }
 
   @Override
-  final void fail(RequestFailure failure) {
+  public final void fail(RequestFailure failure) {
     commands.complete(this, () -> failureHandler.handleFailure(failure));
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.client.session.FailureHandler;
 import lockstep.protocol.StoredObject;
 import org.jspecify.annotations.Nullable;
 

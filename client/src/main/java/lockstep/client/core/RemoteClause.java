@@ -2,6 +2,11 @@ package lockstep.client.core;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.FailureHandler;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +61,7 @@ abstract class RemoteClause {
 
   private void runOnLoop(Consumer<ShardClient> action) {
     commands.add(
-        new ClientCommand(ClientScheduler.NEVER) {
+        new RoutedCommand(ClientScheduler.NEVER) {
           @Override
           void start(Router router) {
             if (selection.isActive()) {
@@ -65,7 +70,7 @@ abstract class RemoteClause {
           }
 
           @Override
-          void fail(RequestFailure failure) {
+          public void fail(RequestFailure failure) {
             failCall(failure);
           }
         });

@@ -4,6 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import lockstep.client.connection.ConnectionPool;
+import lockstep.client.connection.ServerConnection;
+import lockstep.client.session.ClientCommand;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.LoopAction;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage;
@@ -65,6 +72,19 @@ final class Router implements ConnectionPool.Listener {
 
   ShardClient getShard(ObjectName name) {
     return shards.get(name.getShard(shards.size()));
+  }
+
+  /** Requires the shard count to be known. */
+  void startCommand(ClientCommand command) {
+    if (command instanceof CallRequest call) {
+      call.start();
+    } else if (command instanceof Request request) {
+      submitRequest(request);
+    } else if (command instanceof RoutedCommand routed) {
+      routed.start(this);
+    } else {
+      ((LoopAction) command).runTask();
+    }
   }
 
   /** Submits an operation other than a transaction. */

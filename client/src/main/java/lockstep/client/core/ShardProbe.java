@@ -3,6 +3,8 @@ package lockstep.client.core;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,8 @@ final class ShardProbe implements ReadHandler {
             .findFirst()
             .orElseThrow();
     Read read = new Read(commands, name, TIMEOUT_NANOS, new ShardProbe(callback));
-    read.deadline = Math.min(deadline, commands.scheduler.getTime() + TIMEOUT_NANOS);
-    commands.scheduler.registerDeadline(read.deadline);
+    read.setDeadline(
+        commands.scheduler, Math.min(deadline, commands.scheduler.getTime() + TIMEOUT_NANOS));
     read.start(router);
   }
 

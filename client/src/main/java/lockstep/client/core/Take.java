@@ -1,13 +1,18 @@
 package lockstep.client.core;
 
 import java.util.function.Consumer;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
 /** A take that waits for a value. Once its demand is sent, only the shard's answer cancels it. */
-final class Take extends ClientCommand implements Cancellable {
+final class Take extends RoutedCommand implements Cancellable {
   enum State {
     /** It has not joined the {@link Takers}. */
     STARTING,
@@ -36,6 +41,11 @@ final class Take extends ClientCommand implements Cancellable {
     this.commands = commands;
     this.channel = channel;
     this.handler = handler;
+  }
+
+  @Override
+  protected boolean waitsForValue() {
+    return true;
   }
 
   @Override
@@ -75,7 +85,7 @@ final class Take extends ClientCommand implements Cancellable {
   }
 
   @Override
-  void fail(RequestFailure failure) {
+  public void fail(RequestFailure failure) {
     complete(takeHandler -> takeHandler.handleFailure(failure));
   }
 

@@ -1,5 +1,10 @@
 package lockstep.client.core;
 
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.client.session.FailureHandler;
 import lockstep.protocol.DeliveredValue;
 
 /** Receives the outcome of one take. Exactly one method is called, once, on the event loop. */

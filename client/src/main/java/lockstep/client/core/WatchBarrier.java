@@ -1,10 +1,13 @@
 package lockstep.client.core;
 
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 
 /** Waits until this client's watches of one object have the events of all earlier commits. */
-final class WatchBarrier extends ClientCommand {
+final class WatchBarrier extends RoutedCommand {
   final ObjectName name;
   private final CommandQueue commands;
   private final ResultHandler handler;
@@ -29,7 +32,7 @@ final class WatchBarrier extends ClientCommand {
   }
 
   @Override
-  void fail(RequestFailure failure) {
+  public void fail(RequestFailure failure) {
     commands.complete(this, () -> handler.handleFailure(failure));
   }
 }

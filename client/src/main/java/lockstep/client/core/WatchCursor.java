@@ -1,12 +1,15 @@
 package lockstep.client.core;
 
 import java.util.Arrays;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription to an atom or a ref, and the last state that its handler has seen. */
-final class WatchCursor extends ClientCommand implements Cancellable {
+final class WatchCursor extends RoutedCommand implements Cancellable {
   private final CommandQueue commands;
   private final WatchHandler handler;
   final ObjectName name;
@@ -106,7 +109,7 @@ final class WatchCursor extends ClientCommand implements Cancellable {
   }
 
   @Override
-  void fail(RequestFailure failure) {
+  public void fail(RequestFailure failure) {
     if (hasStarted() && failure.kind() == RequestFailure.Kind.CLIENT_REFUSED) {
       // No caller waits for a watch that has started.
       reportSuspension(failure);

@@ -1,5 +1,7 @@
 package lockstep.client.core;
 
+import lockstep.client.session.RequestFailure;
+
 /** Receives the events of one watch, in commit order, on the event loop. Values are encoded. */
 public interface WatchHandler {
   /** Called first: every commit after {@code version} will be reported. */

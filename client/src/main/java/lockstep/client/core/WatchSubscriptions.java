@@ -7,6 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import lockstep.client.session.ClientMemoryBudget;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
@@ -71,9 +76,9 @@ final class WatchSubscriptions {
   void add(WatchCursor watch) {
     Subscription subscription = subscriptions.computeIfAbsent(watch.name, Subscription::new);
     subscription.unconfirmedWatches.add(watch);
-    if (watch.deadline != ClientScheduler.NEVER) {
+    if (watch.getDeadline() != ClientScheduler.NEVER) {
       scheduler.loop.schedule(
-          Math.max(0, watch.deadline - scheduler.getTime()),
+          Math.max(0, watch.getDeadline() - scheduler.getTime()),
           () -> {
             if (!watch.hasStarted() && remove(watch)) {
               watch.fail(session.createTimeoutFailure(watch));
@@ -86,9 +91,9 @@ final class WatchSubscriptions {
   void addBarrier(WatchBarrier barrier) {
     Subscription subscription = subscriptions.computeIfAbsent(barrier.name, Subscription::new);
     subscription.barriers.add(barrier);
-    if (barrier.deadline != ClientScheduler.NEVER) {
+    if (barrier.getDeadline() != ClientScheduler.NEVER) {
       scheduler.loop.schedule(
-          Math.max(0, barrier.deadline - scheduler.getTime()),
+          Math.max(0, barrier.getDeadline() - scheduler.getTime()),
           () -> {
             if (subscription.barriers.remove(barrier)) {
               barrier.fail(session.createTimeoutFailure(barrier));

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.session.ClientMemoryBudget;
 import lockstep.function.DeliveredValues;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package lockstep.client.runtime;
 
 import java.util.concurrent.CompletableFuture;
-import lockstep.client.core.Cancellable;
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.session.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**

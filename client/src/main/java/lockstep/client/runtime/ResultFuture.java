@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import lockstep.client.core.ClientMemoryBudget;
+import lockstep.client.session.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**

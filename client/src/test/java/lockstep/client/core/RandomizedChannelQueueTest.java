@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;

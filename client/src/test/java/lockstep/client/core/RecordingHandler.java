@@ -2,6 +2,8 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;

@@ -1,12 +1,13 @@
 package lockstep.client.core;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
+import static lockstep.client.session.RequestFailure.Kind.SHARD_UNREACHABLE;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import lockstep.client.core.ScriptedCluster.Server;
+import lockstep.client.session.Cancellable;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;

@@ -2,9 +2,9 @@ package lockstep.client.core;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
-import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.NODE_IDS;
+import static lockstep.client.session.RequestFailure.Kind.SHARD_UNREACHABLE;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

@@ -1,8 +1,8 @@
 package lockstep.client.core;
 
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
-import static lockstep.client.core.RequestFailure.Kind.CLIENT_REFUSED;
-import static lockstep.client.core.RequestFailure.Kind.OUTCOME_UNKNOWN;
+import static lockstep.client.session.RequestFailure.Kind.CLIENT_REFUSED;
+import static lockstep.client.session.RequestFailure.Kind.OUTCOME_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;

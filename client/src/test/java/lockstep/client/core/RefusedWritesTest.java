@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import lockstep.client.channel.queue.ParkingCredit;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;

@@ -1,8 +1,8 @@
 package lockstep.client.core;
 
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.NODE_IDS;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,9 +1,9 @@
 package lockstep.client.core;
 
-import static lockstep.client.core.RequestFailure.Kind.OUTCOME_UNKNOWN;
-import static lockstep.client.core.RequestFailure.Kind.SHARD_UNREACHABLE;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static lockstep.client.session.RequestFailure.Kind.OUTCOME_UNKNOWN;
+import static lockstep.client.session.RequestFailure.Kind.SHARD_UNREACHABLE;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

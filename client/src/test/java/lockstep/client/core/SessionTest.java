@@ -1,10 +1,10 @@
 package lockstep.client.core;
 
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
-import static lockstep.client.core.RequestFailure.Kind.LIMIT_EXCEEDED;
-import static lockstep.client.core.RequestFailure.Kind.OUTCOME_UNKNOWN;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static lockstep.client.session.RequestFailure.Kind.LIMIT_EXCEEDED;
+import static lockstep.client.session.RequestFailure.Kind.OUTCOME_UNKNOWN;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import lockstep.client.channel.queue.ParkingCredit;
+import lockstep.client.session.RequestWindow;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;

@@ -1,8 +1,8 @@
 package lockstep.client.core;
 
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
-import static lockstep.client.core.RequestFailure.Kind.UNAVAILABLE;
 import static lockstep.client.core.ScriptedCluster.SESSION_ID;
+import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientMemoryBudget;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.Call;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;

@@ -2,8 +2,8 @@ package lockstep.client.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import lockstep.client.core.RequestFailure;
-import lockstep.client.core.ResultHandler;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.Result;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import lockstep.client.core.PageHandler;
 import lockstep.client.core.PageRequest;
-import lockstep.client.core.RequestFailure;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
 

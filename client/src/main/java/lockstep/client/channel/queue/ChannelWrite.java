@@ -1,6 +1,10 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.Objects;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.Request;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -10,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A request that must not overtake an earlier put on its channel. It names the unanswered put
  * before it, and the shard admits it only if it admitted that put.
  */
-final class ChannelWrite extends Request {
+public final class ChannelWrite extends Request {
   enum State {
     /** The {@link ChannelQueue} has not sent it, or has taken it back. */
     QUEUED,
@@ -47,13 +51,13 @@ final class ChannelWrite extends Request {
   /** The next put on the channel, if its success arrived before the result of this one. */
   private @Nullable ChannelWrite succeededPut;
 
-  ChannelWrite(
+  public ChannelWrite(
       CommandQueue commands, Operation operation, long timeoutNanos, ResultHandler handler) {
     super(commands, operation, timeoutNanos, handler);
     acceptsRefusal = handler.acceptsRefusal();
   }
 
-  static boolean isWrite(Operation operation) {
+  public static boolean isWrite(Operation operation) {
     return operation instanceof Operation.Put
         || operation instanceof Operation.PutAll
         || operation instanceof Operation.Offer

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.connection;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set, and wakes the loop only if the queue was empty. The queue also charges the
  * budget for all commands that have not completed.
  */
-final class CommandQueue {
+public final class CommandQueue {
   /**
    * Capacity returns in batches, so that the loop rarely writes the counter that producers write.
    */
@@ -20,8 +20,8 @@ final class CommandQueue {
   private static final long MAX_SERIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_SERIAL_COUNT = 8;
 
-  final ClientMemoryBudget budget;
-  final ClientScheduler scheduler;
+  public final ClientMemoryBudget budget;
+  public final ClientScheduler scheduler;
   private final Consumer<ClientCommand> consumer;
   private final AtomicReference<@Nullable ClientCommand> newest = new AtomicReference<>();
   private final Runnable drainTask = this::drain;
@@ -36,7 +36,7 @@ final class CommandQueue {
   private long lastStartTime;
   private long serialCount;
 
-  CommandQueue(
+  public CommandQueue(
       ClientScheduler scheduler, ClientMemoryBudget budget, Consumer<ClientCommand> consumer) {
     this.budget = budget;
     this.scheduler = scheduler;
@@ -44,7 +44,7 @@ final class CommandQueue {
   }
 
   /** Adds {@code command}, or fails it if the share of requests is full for {@code holder}. */
-  void addBounded(ClientCommand command, ObjectName holder, int payloadBytes) {
+  public void addBounded(ClientCommand command, ObjectName holder, int payloadBytes) {
     ClientMemoryBudget.Share share = budget.requests.forHolder(holder);
     RequestFailure refusal = share.findRefusal();
     if (refusal == null) {
@@ -55,7 +55,7 @@ final class CommandQueue {
   }
 
   /** Adds a take or a poll, or fails it if the application holds too many values. */
-  void addTake(ClientCommand command, ObjectName channel) {
+  public void addTake(ClientCommand command, ObjectName channel) {
     RequestFailure refusal = budget.deliveries.forHolder(channel).findRefusal();
     if (refusal == null) {
       addBounded(command, channel, 0);
@@ -65,7 +65,7 @@ final class CommandQueue {
   }
 
   /** Adds a put. Its caller has checked the budget, because a refusal must not be overtaken. */
-  void addPut(ClientCommand command, ObjectName channel, int payloadBytes) {
+  public void addPut(ClientCommand command, ObjectName channel, int payloadBytes) {
     command.usesPutShare = true;
     addCharged(command, budget.puts.forHolder(channel), payloadBytes);
   }
@@ -78,23 +78,12 @@ final class CommandQueue {
   }
 
   /** Fails {@code command}, on the loop, for exceeding the limit that {@code message} describes. */
-  void refuse(ClientCommand command, String message) {
+  public void refuse(ClientCommand command, String message) {
     RequestFailure failure = RequestFailure.createLimitExceeded(message);
-    add(
-        new ClientCommand(ClientScheduler.NEVER) {
-          @Override
-          void start(Router router) {
-            command.fail(failure);
-          }
-
-          @Override
-          void fail(RequestFailure unused) {
-            command.fail(failure);
-          }
-        });
+    add(new LoopAction(() -> command.fail(failure), unused -> command.fail(failure)));
   }
 
-  void add(ClientCommand command) {
+  public void add(ClientCommand command) {
     ClientCommand previous;
     do {
       previous = newest.get();
@@ -109,7 +98,7 @@ final class CommandQueue {
   }
 
   /** Makes later commands fail on the thread that adds them, since the loop may stop. */
-  void shutDown(RequestFailure failure) {
+  public void shutDown(RequestFailure failure) {
     flushReleasedBytes();
     shutdownFailure = failure;
     failAll(failure);
@@ -122,21 +111,12 @@ final class CommandQueue {
   }
 
   /** Runs {@code action} after the commands already added, unless the client is closed by then. */
-  void addAction(Runnable action) {
-    add(
-        new ClientCommand(ClientScheduler.NEVER) {
-          @Override
-          void start(Router router) {
-            action.run();
-          }
-
-          @Override
-          void fail(RequestFailure failure) {}
-        });
+  public void addAction(Runnable action) {
+    add(new LoopAction(action, failure -> {}));
   }
 
   /** Returns the capacity that {@code command} used. Idempotent. */
-  void release(ClientCommand command) {
+  public void release(ClientCommand command) {
     int byteCount = command.reservedBytes;
     command.reservedBytes = 0;
     if (command.share != null) {
@@ -152,7 +132,7 @@ final class CommandQueue {
       command.startTime = ClientScheduler.NEVER;
     }
     runningCount -= byteCount > 0 ? 1 : 0;
-    waitingTakeCount -= byteCount > 0 && command instanceof Take ? 1 : 0;
+    waitingTakeCount -= byteCount > 0 && command.waitsForValue() ? 1 : 0;
     if (command.usesPutShare) {
       releasedPutBytes += byteCount;
     } else {
@@ -171,13 +151,13 @@ final class CommandQueue {
   }
 
   /** Releases {@code command} and makes the last call to its handler. */
-  void complete(ClientCommand command, Runnable handlerCall) {
+  public void complete(ClientCommand command, Runnable handlerCall) {
     release(command);
     scheduler.callHandler(handlerCall);
   }
 
   /** Hands all added commands to the consumer. Runs on the loop. */
-  void drain() {
+  public void drain() {
     ClientCommand oldest = null;
     ClientCommand command = newest.getAndSet(null);
     while (command != null) {
@@ -206,7 +186,7 @@ final class CommandQueue {
    * client's throughput, and not its round trip.
    */
   private void countForPacing(ClientCommand command, long now) {
-    if (command instanceof Take) {
+    if (command.waitsForValue()) {
       waitingTakeCount++;
     } else if (waitingTakeCount > 0 && command.expectsPromptResult()) {
       command.startTime = now;

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.BundleId;
@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
  * One {@link Operation}, from its submission until the shard answers it. A subclass adds what its
  * kind of operation needs, so that the session treats all requests alike.
  */
-class Request extends ClientCommand implements Cancellable {
+public class Request extends ClientCommand implements Cancellable {
   /** Upper estimate of the encoded size of a message without payload or names. */
   private static final int HEADER_BYTES = 48;
 
   /** A queue of requests that have no sequence number. */
-  interface Holder {
+  public interface Holder {
     void removeRequest(Request request);
   }
 
   /** Learns that a submission has left its session. {@code result} is null without an answer. */
-  interface RemovalListener {
+  public interface RemovalListener {
     void handleRemoval(@Nullable Result result);
   }
 
   /** The code and constants that a request needs on its shard. */
-  record Bundle(BundleId id, byte[] content) {}
+  public record Bundle(BundleId id, byte[] content) {}
 
   protected final CommandQueue commands;
   private Operation operation;
@@ -48,7 +48,8 @@ class Request extends ClientCommand implements Cancellable {
   /** Whether the operation refers to state of its session, so that the next cannot send it. */
   boolean isBoundToSession;
 
-  Request(CommandQueue commands, Operation operation, long timeoutNanos, ResultHandler handler) {
+  public Request(
+      CommandQueue commands, Operation operation, long timeoutNanos, ResultHandler handler) {
     super(timeoutNanos);
     this.commands = commands;
     this.handler = handler;
@@ -60,31 +61,26 @@ class Request extends ClientCommand implements Cancellable {
     return HEADER_BYTES + operation.getPayloadBytes() + operation.countNameBytes();
   }
 
-  @Override
-  void start(Router router) {
-    router.submitRequest(this);
-  }
-
-  final Operation getOperation() {
+  public final Operation getOperation() {
     return operation;
   }
 
   /** The request must have no sequence number. */
-  final void setOperation(Operation replacement) {
+  public final void setOperation(Operation replacement) {
     operation = replacement;
     encodedBytes = countEncodedBytes(replacement);
   }
 
-  final int getEncodedBytes() {
+  public final int getEncodedBytes() {
     return encodedBytes;
   }
 
   /** Returns the sequence number of the last submission, or 0 before it is sent. */
-  final long getSequence() {
+  public final long getSequence() {
     return sequence;
   }
 
-  final boolean isAbandoned() {
+  public final boolean isAbandoned() {
     return isAbandoned;
   }
 
@@ -92,12 +88,12 @@ class Request extends ClientCommand implements Cancellable {
     isAbandoned = true;
   }
 
-  final boolean isHandlerPending() {
+  public final boolean isHandlerPending() {
     return handler != null;
   }
 
   /** Returns whether the request has neither ended nor may have reached the shard. */
-  final boolean isUnsent() {
+  public final boolean isUnsent() {
     return sender == null && handler != null && !hasFinalResult();
   }
 
@@ -106,11 +102,11 @@ class Request extends ClientCommand implements Cancellable {
     return false;
   }
 
-  final void setHolder(Holder queue) {
+  public final void setHolder(Holder queue) {
     holder = queue;
   }
 
-  final void setRemovalListener(RemovalListener listener) {
+  public final void setRemovalListener(RemovalListener listener) {
     removalListener = listener;
   }
 
@@ -143,7 +139,7 @@ class Request extends ClientCommand implements Cancellable {
   }
 
   /** The session no longer holds this request, which has no answer. */
-  final void handleRemoval() {
+  public final void handleRemoval() {
     RemovalListener listener = leaveSession();
     if (listener != null) {
       listener.handleRemoval(null);
@@ -164,7 +160,7 @@ class Request extends ClientCommand implements Cancellable {
   }
 
   /** Passes {@code result} to the handler or, if that was told "unknown", to the resolution. */
-  final void complete(Result result) {
+  public final void complete(Result result) {
     ResultHandler pendingHandler = handler;
     if (resolution != null) {
       resolution.complete(result);
@@ -191,7 +187,7 @@ class Request extends ClientCommand implements Cancellable {
     commands.addAction(this::cancelOnLoop);
   }
 
-  final void cancelOnLoop() {
+  public final void cancelOnLoop() {
     if (isUnsent()) {
       failUnsent(RequestFailure.createUnavailable("the request was cancelled"));
     } else if (handler != null && sender != null) {
@@ -200,13 +196,13 @@ class Request extends ClientCommand implements Cancellable {
   }
 
   /** Fails this unsent request, and removes it from the queue in which it waits. */
-  final void failUnsent(RequestFailure failure) {
+  public final void failUnsent(RequestFailure failure) {
     fail(failure);
     leaveHolder();
   }
 
   /** Removes this unsent request from the queue in which it waits. */
-  final void leaveHolder() {
+  public final void leaveHolder() {
     Holder queue = holder;
     holder = null;
     if (queue != null) {
@@ -215,7 +211,7 @@ class Request extends ClientCommand implements Cancellable {
   }
 
   @Override
-  final void fail(RequestFailure failure) {
+  public final void fail(RequestFailure failure) {
     ResultHandler pendingHandler = handler;
     if (pendingHandler != null) {
       handler = null;
@@ -233,7 +229,7 @@ class Request extends ClientCommand implements Cancellable {
   }
 
   /** Reports that the outcome will never be known. */
-  final void failAsUnresolvable(String message) {
+  public final void failAsUnresolvable(String message) {
     failAsUnknown(message);
     if (resolution != null) {
       resolution.completeExceptionally(new IllegalStateException(message));

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -9,7 +9,13 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import lockstep.client.core.ChannelWrite.State;
+import lockstep.client.channel.queue.ChannelWrite.State;
+import lockstep.client.session.ClientCommand;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -25,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * for it. A <em>barrier</em> shows that: it is a request without effect, whose reply precedes that
  * of a parked put and follows that of any other.
  */
-final class ChannelQueue implements Request.Holder {
+public final class ChannelQueue implements Request.Holder {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A put that has no answer for this long has probably parked. */
-  static final long PARKED_PUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  public static final long PARKED_PUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How the queue sends writes. */
   private enum Mode {
@@ -379,7 +385,7 @@ final class ChannelQueue implements Request.Holder {
   }
 
   /** Returns an operation without effect, whose result tells whether {@code channel} is closed. */
-  static Operation createBarrier(ObjectName channel) {
+  public static Operation createBarrier(ObjectName channel) {
     // No reservation has sequence number 0.
     return new Operation.CancelReservation(channel, 0);
   }
@@ -522,13 +528,13 @@ final class ChannelQueue implements Request.Holder {
     scheduler.registerDeadline(retryTime);
     entries.values().forEach(entry -> registerFutureDeadline(entry.command, now));
     followers.forEach(follower -> registerFutureDeadline(follower.transaction, now));
-    failCommands(command -> command.deadline <= now, session::createTimeoutFailure);
+    failCommands(command -> command.getDeadline() <= now, session::createTimeoutFailure);
     advance();
   }
 
   private void registerFutureDeadline(ClientCommand command, long now) {
-    if (command.deadline > now) {
-      scheduler.registerDeadline(command.deadline);
+    if (command.getDeadline() > now) {
+      scheduler.registerDeadline(command.getDeadline());
     }
   }
 

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.connection;
 
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;

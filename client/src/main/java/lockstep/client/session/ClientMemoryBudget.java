@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -27,7 +27,7 @@ public final class ClientMemoryBudget {
   /**
    * The part of {@link #watches} that is the objects' last values, which other clients can enlarge.
    */
-  final Share watchedValues;
+  public final Share watchedValues;
 
   public ClientMemoryBudget(long heapBytes) {
     puts =
@@ -132,7 +132,7 @@ public final class ClientMemoryBudget {
     }
 
     /** Returns how many items with a payload of {@code payloadBytes} it takes to fill the share. */
-    long countFreeItems(int payloadBytes) {
+    public long countFreeItems(int payloadBytes) {
       long itemBytes = OVERHEAD_BYTES + (long) payloadBytes;
       return Math.max(0, countFreeBytes(limitBytes) + itemBytes - 1) / itemBytes;
     }

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.connection;
 
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to connect to a server, and the connection that results. Silence is counted in ticks
  * and not in time, so that a pause of this process is not taken for a failure of the server.
  */
-final class ServerConnection implements ConnectionHandler {
+public final class ServerConnection implements ConnectionHandler {
   /** Ticks after an unanswered frame from which the server is avoided as a gateway. */
   private static final int SUSPECT_TICK_COUNT = 3;
 
@@ -64,11 +64,11 @@ final class ServerConnection implements ConnectionHandler {
     this.listener = listener;
   }
 
-  int getNodeId() {
+  public int getNodeId() {
     return Objects.requireNonNull(server, "server").nodeId();
   }
 
-  GatewayStatus getStatus() {
+  public GatewayStatus getStatus() {
     return status;
   }
 
@@ -82,13 +82,13 @@ final class ServerConnection implements ConnectionHandler {
   }
 
   /** Returns the node to which the server forwards messages for {@code shard}, or null. */
-  @Nullable Integer findLeader(int shard) {
+  public @Nullable Integer findLeader(int shard) {
     ShardRoute route = routes[shard];
     return route == null ? null : route.leader();
   }
 
   /** Stores {@code route}, and returns whether its term or its leader is new. */
-  boolean updateRoute(ShardRoute route) {
+  public boolean updateRoute(ShardRoute route) {
     ShardRoute previous = routes[route.shard()];
     routes[route.shard()] = route;
     return previous == null
@@ -96,7 +96,7 @@ final class ServerConnection implements ConnectionHandler {
         || !Objects.equals(previous.leader(), route.leader());
   }
 
-  void send(ClientMessage message) {
+  public void send(ClientMessage message) {
     Objects.requireNonNull(window, "window").send(message);
   }
 

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.connection;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a connection to the gateway, to its standby and to each server that a shard needs,
  * reconnecting with backoff. Without a usable gateway it tries every address that it knows.
  */
-final class ConnectionPool {
-  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  static final int TICKS_PER_HEARTBEAT = 4;
+public final class ConnectionPool {
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  public static final int TICKS_PER_HEARTBEAT = 4;
 
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -37,7 +37,7 @@ final class ConnectionPool {
   private static final int LANE = 1;
 
   /** The user of the connections. A connection is ready once its first cluster view has arrived. */
-  interface Listener {
+  public interface Listener {
     boolean needsNode(int nodeId);
 
     void handleMessage(ServerConnection source, ServerMessage message);
@@ -71,7 +71,7 @@ final class ConnectionPool {
 
   private boolean isClosed;
 
-  ConnectionPool(
+  public ConnectionPool(
       EventLoop loop,
       Network network,
       List<Address> seeds,
@@ -87,41 +87,41 @@ final class ConnectionPool {
   }
 
   /** Returns 0 until a server has accepted the client. Thread-safe. */
-  long getClusterId() {
+  public long getClusterId() {
     return clusterId;
   }
 
   /** Returns 0 until a server has accepted the client. */
-  int getShardCount() {
+  public int getShardCount() {
     return shardCount;
   }
 
-  @Nullable ServerConnection findConnection(int nodeId) {
+  public @Nullable ServerConnection findConnection(int nodeId) {
     return readyConnectionsByNode.get(nodeId);
   }
 
-  @Nullable ServerConnection getGateway() {
+  public @Nullable ServerConnection getGateway() {
     return gateways.getGateway();
   }
 
   /** Returns whether messages should go to their leaders without a gateway. */
-  boolean isDirect() {
+  public boolean isDirect() {
     ServerConnection gateway = getGateway();
     return gateway != null && gateway.getStatus().acceptsDirectTraffic();
   }
 
-  boolean isUsable(ServerConnection connection) {
+  public boolean isUsable(ServerConnection connection) {
     return gateways.isUsable(connection);
   }
 
-  void connectToNeededServers() {
+  public void connectToNeededServers() {
     for (Dialer dialer : List.copyOf(dialersByAddress.values())) {
       dialer.connectIfNeeded();
     }
   }
 
   /** Ends the backoff for a node that is known to be up. */
-  void endBackoff(int nodeId) {
+  public void endBackoff(int nodeId) {
     Dialer dialer = dialersByAddress.get(addressesByNode.get(nodeId));
     if (dialer != null) {
       dialer.finishBackoff();
@@ -129,7 +129,7 @@ final class ConnectionPool {
   }
 
   /** Called every {@link #TICK_NANOS}. */
-  void handleTick(boolean isHeartbeatDue) {
+  public void handleTick(boolean isHeartbeatDue) {
     gateways.handleTick();
     disconnectedTickCount = readyConnectionsByNode.isEmpty() ? disconnectedTickCount + 1 : 0;
     refusedTickCount = isRefusedByMajority() ? refusedTickCount + 1 : 0;
@@ -155,17 +155,17 @@ final class ConnectionPool {
     return 2 * refusalCount > addressesByNode.size();
   }
 
-  boolean hasConnection() {
+  public boolean hasConnection() {
     return !readyConnectionsByNode.isEmpty();
   }
 
   /** Returns whether the servers run, and have kept refusing this client. */
-  boolean hasLastingRefusal() {
+  public boolean hasLastingRefusal() {
     return refusedTickCount >= LASTING_REFUSAL_TICK_COUNT;
   }
 
   /** Tells why the client has no connection. */
-  String describeDisconnection() {
+  public String describeDisconnection() {
     return isRefusedByMajority()
         ? "the servers refuse this client: "
             + describeErrors()
@@ -181,13 +181,13 @@ final class ConnectionPool {
         .collect(Collectors.joining(", "));
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
     closeConnections("the client is closed");
   }
 
   /** Closes the connections that exist now, and returns their number. */
-  int closeConnections(String reason) {
+  public int closeConnections(String reason) {
     List<ServerConnection> connections =
         dialersByAddress.values().stream()
             .map(dialer -> dialer.connection)

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ import lockstep.protocol.ServerMessage;
  * The client's session on one shard. It sends each request under one sequence number until the
  * shard answers. When the shard expires the session, this object opens another for later requests.
  */
-final class ClientSession implements Request.Holder {
+public final class ClientSession implements Request.Holder {
   /**
    * How long the handler of a request that timed out waits for a definite answer to the abandon.
    */
@@ -24,10 +24,10 @@ final class ClientSession implements Request.Holder {
   private static final int MAX_REMEMBERED_BUNDLES = 1024;
 
   /** For requests of the client's own whose result changes nothing. */
-  static final ResultHandler IGNORING_HANDLER = ResultHandler.onCompletion(() -> {});
+  public static final ResultHandler IGNORING_HANDLER = ResultHandler.onCompletion(() -> {});
 
   /** The route to the shard's leader. */
-  interface Transport {
+  public interface Transport {
     boolean isConnected();
 
     /** Looks for a connection, and makes the session attach once there is one. */
@@ -46,7 +46,7 @@ final class ClientSession implements Request.Holder {
   }
 
   /** The layers that keep state in the session. */
-  interface Listener {
+  public interface Listener {
     /** Submits the requests that were put off, and that {@code operation} must follow. */
     void prepareSubmission(Operation operation);
 
@@ -98,7 +98,7 @@ final class ClientSession implements Request.Holder {
   private boolean isCloseSent;
   private boolean areParkedRequestsAbandoned;
 
-  ClientSession(
+  public ClientSession(
       int shard,
       Transport transport,
       Listener listener,
@@ -117,47 +117,47 @@ final class ClientSession implements Request.Holder {
     return new ClientMessage.SessionNonce(random.nextLong(), random.nextLong());
   }
 
-  long getId() {
+  public long getId() {
     return id;
   }
 
-  boolean isClosing() {
+  public boolean isClosing() {
     return isClosing;
   }
 
-  long getNextSequence() {
+  public long getNextSequence() {
     return window.getNextSequence();
   }
 
   /** Returns a copy of the requests that have no sequence number, oldest first. */
-  List<Request> listUnsent() {
+  public List<Request> listUnsent() {
     return window.listUnsent();
   }
 
   /** Returns the failure of a {@code command} that timed out before it could take effect. */
-  RequestFailure createTimeoutFailure(ClientCommand command) {
+  public RequestFailure createTimeoutFailure(ClientCommand command) {
     return RequestFailure.createUnavailable(transport.describeTimeout(command));
   }
 
   /** Returns whether the session exists on the shard, or is about to. */
-  boolean isInUse() {
+  public boolean isInUse() {
     return id != 0 || state != State.DETACHED || window.hasUnsent();
   }
 
-  boolean isAttached() {
+  public boolean isAttached() {
     return state == State.ATTACHED;
   }
 
-  boolean isReattaching() {
+  public boolean isReattaching() {
     return id != 0 && state != State.ATTACHED;
   }
 
   /** Messages of an earlier binding are dropped: the current one repeats them in order. */
-  boolean isAttachedAs(long sessionId) {
+  public boolean isAttachedAs(long sessionId) {
     return state == State.ATTACHED && sessionId == id;
   }
 
-  void submit(Request request) {
+  public void submit(Request request) {
     if (isClosing && (isCloseSent || !isInUse())) {
       // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
       failUnsent(request, RequestFailure.CLIENT_CLOSED);
@@ -170,18 +170,17 @@ final class ClientSession implements Request.Holder {
   }
 
   /** Submits an operation that the client itself needs. It does not count as pending memory. */
-  Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
+  public Request submitInternal(Operation operation, long deadline, ResultHandler handler) {
     long timeoutNanos =
         deadline == ClientScheduler.NEVER ? deadline : deadline - scheduler.getTime();
     Request request = new Request(commands, operation, timeoutNanos, handler);
-    request.deadline = deadline;
-    scheduler.registerDeadline(deadline);
+    request.setDeadline(scheduler, deadline);
     submit(request);
     return request;
   }
 
   /** Submits an operation on state of the current session. It fails if that session ends first. */
-  Request submitBound(Operation operation, ResultHandler handler) {
+  public Request submitBound(Operation operation, ResultHandler handler) {
     Request request = new Request(commands, operation, ClientScheduler.NEVER, handler);
     request.isBoundToSession = true;
     submit(request);
@@ -241,7 +240,7 @@ final class ClientSession implements Request.Holder {
    * Attaches, and resends the unanswered requests without waiting for the answer. That saves a
    * round trip, and suits a leader that has just announced itself and so is likely to accept them.
    */
-  void attachAndResend() {
+  public void attachAndResend() {
     attach();
     if (state == State.ATTACHING && id != 0) {
       resendRequests();
@@ -255,7 +254,7 @@ final class ClientSession implements Request.Holder {
   }
 
   /** Binds the session to the leader's connection, or does so when there is one. */
-  void attach() {
+  public void attach() {
     hasResentRequests = false;
     if (!transport.isConnected()) {
       transport.connect();
@@ -265,11 +264,11 @@ final class ClientSession implements Request.Holder {
     transport.sendAttach(++attachId, nonce, id);
   }
 
-  void handleDisconnect() {
+  public void handleDisconnect() {
     state = State.DETACHED;
   }
 
-  void handleReply(ServerMessage.Reply reply) {
+  public void handleReply(ServerMessage.Reply reply) {
     Request request =
         isAttachedAs(reply.sessionId())
             ? window.removeAnswered(reply.sequence(), reply.result())
@@ -285,7 +284,7 @@ final class ClientSession implements Request.Holder {
     sendAdmissible();
   }
 
-  void handleAttached(ServerMessage.Attached attached) {
+  public void handleAttached(ServerMessage.Attached attached) {
     if (state != State.ATTACHING || attached.attachId() != attachId) {
       return;
     }
@@ -304,7 +303,7 @@ final class ClientSession implements Request.Holder {
     sendAdmissible();
   }
 
-  void handleDetached(ServerMessage.Detached detached) {
+  public void handleDetached(ServerMessage.Detached detached) {
     if (detached.missingBundle() != null) {
       installSequences.remove(detached.missingBundle());
     }
@@ -315,7 +314,7 @@ final class ClientSession implements Request.Holder {
     }
   }
 
-  void handleExpired(long sessionId) {
+  public void handleExpired(long sessionId) {
     if (sessionId != id || state == State.DETACHED) {
       return;
     }
@@ -365,7 +364,7 @@ final class ClientSession implements Request.Holder {
   }
 
   /** Releases retained results if no reply has arrived since the last call. */
-  void releaseIfIdle() {
+  public void releaseIfIdle() {
     if (!hasRecentReply && state == State.ATTACHED && window.hasRetainedResults()) {
       sendRelease();
     }
@@ -382,7 +381,7 @@ final class ClientSession implements Request.Holder {
     }
   }
 
-  void scanDeadlines(long now) {
+  public void scanDeadlines(long now) {
     List<Request> unsent = window.removeExpiredUnsent(scheduler, now);
     List<Request> unknown = new ArrayList<>();
     for (Request request : window.getUnanswered()) {
@@ -406,7 +405,7 @@ final class ClientSession implements Request.Holder {
   }
 
   /** Lets submitted requests finish, and then ends the session. */
-  void startClosing() {
+  public void startClosing() {
     isClosing = true;
     sendAdmissible();
   }
@@ -432,7 +431,7 @@ final class ClientSession implements Request.Holder {
   }
 
   /** Stops waiting for the shard: gives up the session, and fails every request. */
-  void failAll(RequestFailure failure) {
+  public void failAll(RequestFailure failure) {
     if (state == State.ATTACHED && !isCloseSent) {
       sendClose();
     }

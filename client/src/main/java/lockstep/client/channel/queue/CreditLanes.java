@@ -1,9 +1,11 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.Request;
 import lockstep.protocol.ObjectName;
 
 /**

@@ -1,11 +1,11 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
-/** A call to {@link ClientCore}, on its way from the calling thread to the event loop. */
-abstract class ClientCommand {
+/** A call to the client, on its way from the calling thread to the event loop. */
+public abstract class ClientCommand {
   /** The neighbour in the {@link CommandQueue}. */
   @Nullable ClientCommand next;
 
@@ -18,7 +18,7 @@ abstract class ClientCommand {
   /** Whether that is part of the share of puts, and not of requests. */
   boolean usesPutShare;
 
-  final long timeoutNanos;
+  protected final long timeoutNanos;
 
   /** In the time of {@link ClientScheduler}; set when the command reaches the loop. */
   long deadline = ClientScheduler.NEVER;
@@ -26,34 +26,46 @@ abstract class ClientCommand {
   /** When the command reached the loop, while it is counted there as a request in flight. */
   long startTime = ClientScheduler.NEVER;
 
-  ClientCommand(long timeoutNanos) {
+  protected ClientCommand(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
   }
 
-  /** Runs on the loop, once the shard count is known. */
-  abstract void start(Router router);
+  public final long getDeadline() {
+    return deadline;
+  }
+
+  /** Starts the timeout of a command that does not pass through the {@link CommandQueue}. */
+  public final void setDeadline(ClientScheduler scheduler, long time) {
+    deadline = time;
+    scheduler.registerDeadline(time);
+  }
+
+  /** Returns whether this is a take, which can wait indefinitely. */
+  protected boolean waitsForValue() {
+    return false;
+  }
 
   /** Returns whether this is a read or a call, whose result usually takes one round trip. */
-  boolean expectsPromptResult() {
+  protected boolean expectsPromptResult() {
     return false;
   }
 
   /** Tells the handler that the command ended without a result. */
-  abstract void fail(RequestFailure failure);
+  public abstract void fail(RequestFailure failure);
 
   /** Returns the time left at {@code now}, for {@link ClientMessage.Timed#remainingMillis}. */
-  final long computeRemainingMillis(long now) {
+  protected final long computeRemainingMillis(long now) {
     return deadline == ClientScheduler.NEVER
         ? ClientMessage.Timed.NO_DEADLINE
         : Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadline - now)) + 1;
   }
 
   /** Returns {@code now} for {@link ClientMessage.Timed#sentMillis}, or 0 without a deadline. */
-  final long computeSentMillis(long now) {
+  protected final long computeSentMillis(long now) {
     return deadline == ClientScheduler.NEVER ? 0 : TimeUnit.NANOSECONDS.toMillis(now);
   }
 
-  final String describeTimeout() {
+  public final String describeTimeout() {
     return "no result within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";
   }
 }

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -30,11 +30,11 @@ public record RequestFailure(
     OUTCOME_UNKNOWN
   }
 
-  static RequestFailure createUnavailable(String message) {
+  public static RequestFailure createUnavailable(String message) {
     return new RequestFailure(Kind.UNAVAILABLE, message, null);
   }
 
-  static RequestFailure createUnreachable(int shard) {
+  public static RequestFailure createUnreachable(int shard) {
     String message =
         "it depends on shard "
             + shard
@@ -42,7 +42,7 @@ public record RequestFailure(
     return new RequestFailure(Kind.SHARD_UNREACHABLE, message, null);
   }
 
-  static RequestFailure createLimitExceeded(String message) {
+  public static RequestFailure createLimitExceeded(String message) {
     return new RequestFailure(Kind.LIMIT_EXCEEDED, message, null);
   }
 

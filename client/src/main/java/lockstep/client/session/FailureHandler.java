@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 /** What the handlers of requests and of reads share. */
 public interface FailureHandler {

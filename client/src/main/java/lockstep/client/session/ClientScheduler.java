@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
@@ -8,35 +8,35 @@ import lockstep.transport.EventLoop;
 /**
  * The client's view of its event loop: a clock that starts at 0, and one timer for all deadlines.
  */
-final class ClientScheduler {
-  static final long NEVER = Long.MAX_VALUE;
+public final class ClientScheduler {
+  public static final long NEVER = Long.MAX_VALUE;
 
   /** Deadlines that are closer together than this are handled by one scan. */
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  final EventLoop loop;
+  public final EventLoop loop;
   private final long originNanos;
   private final LongConsumer deadlineScan;
   private long nextScanTime = NEVER;
   private long earliestScanTime;
 
   /** {@code deadlineScan} gets the time, and must register again each deadline that remains. */
-  ClientScheduler(EventLoop loop, LongConsumer deadlineScan) {
+  public ClientScheduler(EventLoop loop, LongConsumer deadlineScan) {
     this.loop = loop;
     this.originNanos = loop.nanoTime();
     this.deadlineScan = deadlineScan;
   }
 
-  long getTime() {
+  public long getTime() {
     return loop.nanoTime() - originNanos;
   }
 
-  static long computeDeadline(long now, long timeoutNanos) {
+  public static long computeDeadline(long now, long timeoutNanos) {
     return timeoutNanos >= NEVER - now ? NEVER : now + timeoutNanos;
   }
 
   /** Ensures that a scan runs at {@code deadline} or shortly after it. */
-  void registerDeadline(long deadline) {
+  public void registerDeadline(long deadline) {
     long scanTime = Math.max(deadline, earliestScanTime);
     if (scanTime < nextScanTime) {
       nextScanTime = scanTime;
@@ -54,7 +54,7 @@ final class ClientScheduler {
   }
 
   /** Moves the commands whose deadline has passed to {@code expired}, and registers the others. */
-  <C extends ClientCommand> void removeExpired(
+  public <C extends ClientCommand> void removeExpired(
       Collection<C> commands, long now, Collection<? super C> expired) {
     for (C command : commands) {
       if (command.deadline <= now) {
@@ -75,7 +75,7 @@ final class ClientScheduler {
   }
 
   /** Calls a handler that the application supplied. */
-  void callHandler(Runnable call) {
+  public void callHandler(Runnable call) {
     try {
       call.run();
     } catch (RuntimeException e) {

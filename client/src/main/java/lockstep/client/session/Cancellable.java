@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 /** An operation in progress. */
 public interface Cancellable {

@@ -1,8 +1,9 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.client.session.Request;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.UnadmittedPuts;
@@ -12,7 +13,7 @@ import lockstep.protocol.UnadmittedPuts;
  * The transaction can take another path to their channels. It must not wait for a channel that it
  * does not use, so it lists them, and its shard refuses a run that puts on one.
  */
-final class EarlierPuts {
+public final class EarlierPuts {
   /** {@code areBlocked} tells whether the puts up to {@code putNumber} wait for room. */
   private record Position(ChannelQueue queue, long putNumber, boolean areBlocked) {
     boolean isAdmitted() {
@@ -23,21 +24,21 @@ final class EarlierPuts {
   private final Request transaction;
   private final Map<ObjectName, Position> positions = new LinkedHashMap<>();
 
-  EarlierPuts(Request transaction) {
+  public EarlierPuts(Request transaction) {
     this.transaction = transaction;
   }
 
   /** Adds the puts that {@code queue} has now. */
-  void addQueue(ChannelQueue queue) {
+  public void addQueue(ChannelQueue queue) {
     positions.put(queue.channel, new Position(queue, queue.listLastPut(), false));
   }
 
   /** Returns whether the transaction could still overtake a put on {@code channel}. */
-  boolean containsChannel(ObjectName channel) {
+  public boolean containsChannel(ObjectName channel) {
     return positions.containsKey(channel);
   }
 
-  List<UnadmittedPuts> listUnadmittedPuts() {
+  public List<UnadmittedPuts> listUnadmittedPuts() {
     positions.values().removeIf(Position::isAdmitted);
     return positions.values().stream()
         .map(position -> new UnadmittedPuts(position.queue.channel, position.areBlocked))
@@ -48,7 +49,7 @@ final class EarlierPuts {
    * Runs {@code action} once the puts on {@code channel} are admitted. A transaction that {@code
    * canRequeue} a value there may be what they wait for, so it first tries to pass blocked puts.
    */
-  void followPuts(ObjectName channel, boolean canRequeue, Runnable action) {
+  public void followPuts(ObjectName channel, boolean canRequeue, Runnable action) {
     Position position = positions.get(channel);
     if (position == null || position.isAdmitted()) {
       positions.remove(channel);
@@ -61,7 +62,7 @@ final class EarlierPuts {
   }
 
   /** Runs {@code action} once a transaction can list all channels with unadmitted puts. */
-  void awaitListable(Runnable action) {
+  public void awaitListable(Runnable action) {
     positions.values().removeIf(Position::isAdmitted);
     if (positions.size() <= Limits.MAX_TRANSACTION_PUTS) {
       action.run();

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -7,6 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import lockstep.client.session.ClientCommand;
+import lockstep.client.session.ClientScheduler;
+import lockstep.client.session.ClientSession;
+import lockstep.client.session.CommandQueue;
+import lockstep.client.session.Request;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 
@@ -14,7 +21,7 @@ import lockstep.protocol.Operation;
  * Orders the requests that use the channels of one shard, and shares the session's credit among
  * them. A channel has a {@link ChannelQueue} only while it has writes under way.
  */
-final class ChannelQueues {
+public final class ChannelQueues {
   /** Whether a take that has left its queue can send no demand before {@link #resumeWrites}. */
   final Predicate<ObjectName> isDemandDelayed;
 
@@ -27,7 +34,7 @@ final class ChannelQueues {
   private final CreditLanes awaits;
   private final CreditLanes transactions;
 
-  ChannelQueues(
+  public ChannelQueues(
       ClientSession session, CommandQueue commands, Predicate<ObjectName> isDemandDelayed) {
     this.session = session;
     this.commands = commands;
@@ -36,7 +43,7 @@ final class ChannelQueues {
     transactions = new CreditLanes(session, credit, ParkingCredit.Purpose.ROOM);
   }
 
-  void submit(ObjectName channel, Request request) {
+  public void submit(ObjectName channel, Request request) {
     Operation operation = request.getOperation();
     if (request instanceof ChannelWrite write) {
       getQueue(channel).addWrite(write);
@@ -52,14 +59,14 @@ final class ChannelQueues {
   }
 
   /** Submits an operation that the client itself needs. It does not count as pending memory. */
-  Request submitInternal(Operation.ChannelOperation operation, ResultHandler handler) {
+  public Request submitInternal(Operation.ChannelOperation operation, ResultHandler handler) {
     Request request = new Request(commands, operation, ClientScheduler.NEVER, handler);
     submit(operation.channel(), request);
     return request;
   }
 
   /** Submits a transaction that is expected to wait for room in {@code channel}, of any shard. */
-  void submitTransaction(ObjectName channel, Request transaction) {
+  public void submitTransaction(ObjectName channel, Request transaction) {
     transactions.submit(channel, transaction);
   }
 
@@ -67,7 +74,7 @@ final class ChannelQueues {
    * Runs {@code action} after the earlier writes to {@code channel} are sent or found to be
    * blocked, and before any later write. Fails {@code command} if its deadline passes first.
    */
-  void startInOrder(ClientCommand command, ObjectName channel, Runnable action) {
+  public void startInOrder(ClientCommand command, ObjectName channel, Runnable action) {
     ChannelQueue queue = queues.get(channel);
     if (queue == null || !queue.hasEntries()) {
       action.run();
@@ -76,7 +83,7 @@ final class ChannelQueues {
     }
   }
 
-  void resumeWrites(ObjectName channel) {
+  public void resumeWrites(ObjectName channel) {
     ChannelQueue queue = queues.get(channel);
     if (queue != null) {
       queue.advance();
@@ -114,31 +121,31 @@ final class ChannelQueues {
   }
 
   /** Returns a copy. */
-  List<ChannelQueue> listQueuesWithUnadmittedPuts() {
+  public List<ChannelQueue> listQueuesWithUnadmittedPuts() {
     return queuesWithUnadmittedPuts.isEmpty() ? List.of() : List.copyOf(queuesWithUnadmittedPuts);
   }
 
   /** Returns a copy of the waits for a value and the transactions that have no credit. */
-  List<Request> listRequestsWithoutCredit() {
+  public List<Request> listRequestsWithoutCredit() {
     return Stream.concat(awaits.listRequests().stream(), transactions.listRequests().stream())
         .toList();
   }
 
-  void handleSessionExpired() {
+  public void handleSessionExpired() {
     List.copyOf(queues.values()).forEach(ChannelQueue::handleSessionExpired);
   }
 
-  boolean hasQueuedRequests() {
+  public boolean hasQueuedRequests() {
     return queues.values().stream().anyMatch(ChannelQueue::hasEntries)
         || awaits.hasRequests()
         || transactions.hasRequests();
   }
 
-  void scanDeadlines(long now) {
+  public void scanDeadlines(long now) {
     List.copyOf(queues.values()).forEach(queue -> queue.scanDeadlines(now));
     for (Request request : listRequestsWithoutCredit()) {
-      if (request.deadline > now) {
-        commands.scheduler.registerDeadline(request.deadline);
+      if (request.getDeadline() > now) {
+        commands.scheduler.registerDeadline(request.getDeadline());
       } else if (request.isUnsent()) {
         request.failUnsent(session.createTimeoutFailure(request));
       }
@@ -146,7 +153,7 @@ final class ChannelQueues {
   }
 
   /** Fails all that the session does not have. */
-  void failAll(RequestFailure failure) {
+  public void failAll(RequestFailure failure) {
     listRequestsWithoutCredit().forEach(request -> request.failUnsent(failure));
     List.copyOf(queues.values()).forEach(queue -> queue.failAll(failure));
   }

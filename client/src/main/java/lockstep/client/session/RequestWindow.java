@@ -1,4 +1,4 @@
-package lockstep.client.core;
+package lockstep.client.session;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,15 +15,16 @@ import org.jspecify.annotations.Nullable;
  * The requests of one session: those that wait for a sequence number, and those that have one and
  * no answer. Numbers requests only within the bounds of {@link Limits}.
  */
-final class RequestWindow {
+public final class RequestWindow {
   /** Results that the shard may retain before the client sends a release on its own. */
-  static final int RELEASE_THRESHOLD_COUNT = 2048;
+  public static final int RELEASE_THRESHOLD_COUNT = 2048;
 
-  static final int MAX_UNANSWERED_COUNT = Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
+  public static final int MAX_UNANSWERED_COUNT =
+      Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
 
   // Requests that can wait on the shard stay below these, so that those which end the wait fit.
   private static final int MAX_YIELDING_COUNT = MAX_UNANSWERED_COUNT / 16 * 15;
-  static final int MAX_YIELDING_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 16 * 15;
+  public static final int MAX_YIELDING_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 16 * 15;
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 

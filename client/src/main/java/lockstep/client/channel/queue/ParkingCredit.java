@@ -1,7 +1,8 @@
-package lockstep.client.core;
+package lockstep.client.channel.queue;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import lockstep.client.session.RequestWindow;
 import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * for the first request of each lane, so a full channel blocks no other, and not the takes that
  * would drain it.
  */
-final class ParkingCredit {
-  static final int SHARED_REQUEST_COUNT = Limits.MAX_PARKED_REQUESTS / 8 * 7;
+public final class ParkingCredit {
+  public static final int SHARED_REQUEST_COUNT = Limits.MAX_PARKED_REQUESTS / 8 * 7;
   private static final int SHARED_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 2;
 
   /** Leaves credit for waits for a value. */
