@@ -1,7 +1,7 @@
 package lockstep.cluster;
 
 import java.util.List;
-import lockstep.raft.RaftTimeouts;
+import lockstep.time.Timeouts;
 
 /**
  * Decides whether this node is slow: whether its delay is far above the recent peaks of most of its
@@ -19,7 +19,7 @@ public final class SlownessDetector {
 
   private static final int MAX_BACKOFF_SHIFT = 4;
 
-  private final RaftTimeouts timeouts;
+  private final Timeouts timeouts;
   private final long marginNanos;
   private long peakDelayNanos;
   private long lastUpdateNanos;
@@ -31,9 +31,9 @@ public final class SlownessDetector {
   private boolean isSlow;
   private int backoffShift = -1;
 
-  public SlownessDetector(RaftTimeouts timeouts, long nowNanos) {
+  public SlownessDetector(Timeouts timeouts, long nowNanos) {
     this.timeouts = timeouts;
-    marginNanos = timeouts.failureNanos() / MARGIN_DIVISOR;
+    marginNanos = timeouts.getFailureNanos() / MARGIN_DIVISOR;
     lastUpdateNanos = nowNanos;
   }
 
@@ -61,13 +61,13 @@ public final class SlownessDetector {
     double excess = isMinority ? (double) delayNanos / computeLimitNanos(peers) - 1 : -1;
     // One update is never enough, so peers that were delayed at the same moment can report it.
     long stepNanos =
-        Math.min((long) (excess * (nowNanos - lastUpdateNanos)), timeouts.failureNanos() / 2);
-    excessNanos = Math.max(0, Math.min(excessNanos + stepNanos, timeouts.failureNanos()));
+        Math.min((long) (excess * (nowNanos - lastUpdateNanos)), timeouts.getFailureNanos() / 2);
+    excessNanos = Math.max(0, Math.min(excessNanos + stepNanos, timeouts.getFailureNanos()));
     if (excess <= 0) {
       isSlow = isSlow && isMinority && nowNanos - lastDelayedNanos < settlingNanos << backoffShift;
     } else if (isSlow) {
       lastDelayedNanos = nowNanos;
-    } else if (excessNanos == timeouts.failureNanos()) {
+    } else if (excessNanos == timeouts.getFailureNanos()) {
       boolean isRelapse = nowNanos - lastDelayedNanos < settlingNanos << (backoffShift + 2);
       backoffShift = isRelapse ? Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT) : 0;
       isSlow = true;

@@ -130,7 +130,7 @@ final class Balancer {
 
   private void runRound() {
     long nowNanos = loop.nanoTime();
-    if (nowNanos - lastRoundNanos > PAUSE_ROUND_COUNT * services.timeouts().failureNanos()) {
+    if (nowNanos - lastRoundNanos > PAUSE_ROUND_COUNT * services.timeouts().getFailureNanos()) {
       startNanos = nowNanos;
     }
     lastRoundNanos = nowNanos;

@@ -16,7 +16,6 @@ import lockstep.peer.PeerHello.Boot;
 import lockstep.peer.PeerPositions;
 import lockstep.peer.RestartProver;
 import lockstep.raft.EntryId;
-import lockstep.raft.RaftTimeouts;
 import lockstep.replica.NodeServices;
 import lockstep.replica.RecoveredShard;
 import lockstep.replica.SeedSnapshot;
@@ -65,7 +64,7 @@ final class ClusterNode implements ShardLoops {
             storage.getSnapshots(),
             storage.getUnchosenFiles(),
             environment.stateMachineFactory(),
-            new RaftTimeouts(options.failureTimeout().toNanos()),
+            options.timeouts(),
             options.logCacheBytes(),
             environment.memory(),
             new SerialExecutor(environment.backgroundExecutor()),

@@ -20,6 +20,7 @@ import lockstep.replica.NodeServices;
 import lockstep.replica.ReplicaContext;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.NodeStorage;
+import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ final class ControlPlane implements PeerEvents {
   private static final int UNREACHABLE_TIMEOUT_COUNT = 4;
 
   /** Ticks without a completed sync after which the node hands its shards over. */
-  private static final int STALLED_TICK_COUNT = FailureDetector.TICKS_PER_TIMEOUT;
+  private static final int STALLED_TICK_COUNT = Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT;
 
   private static final int TICKS_PER_MAINTENANCE = 2;
   private static final int TICKS_PER_WAL_TICK = 4;
@@ -122,14 +123,13 @@ final class ControlPlane implements PeerEvents {
     if (tick % TICKS_PER_FILE_COUNT == 0 && services.unchosenFiles().getFileCount() > 0) {
       runInBackground(services.unchosenFiles()::countFiles);
     }
-    boolean isRoundDue = tick % FailureDetector.TICKS_PER_TIMEOUT == 0;
+    boolean isRoundDue = tick % Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT == 0;
     balancer.handleTick(syncDelay.sampleDelay(), isRoundDue);
     if (isRoundDue) {
       transferBudget.adjustRate(computeCommitLatencyNanos());
     }
     tickCount = tick;
-    loop.schedule(
-        services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT, this::handleTick);
+    loop.schedule(services.timeouts().getControlTickNanos(), this::handleTick);
   }
 
   TransferBudget getTransferBudget() {
@@ -155,7 +155,7 @@ final class ControlPlane implements PeerEvents {
   /** Thread-safe. */
   boolean isShardReachable(int shard) {
     return tickCount - lastReachableTicks.get(shard)
-        <= UNREACHABLE_TIMEOUT_COUNT * FailureDetector.TICKS_PER_TIMEOUT;
+        <= UNREACHABLE_TIMEOUT_COUNT * Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT;
   }
 
   /** Announces the route of a shard that this node leads or has led. Thread-safe. */

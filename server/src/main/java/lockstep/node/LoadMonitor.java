@@ -13,7 +13,6 @@ import lockstep.cluster.NodeLoad;
 import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.cluster.SlownessDetector;
-import lockstep.peer.FailureDetector;
 import lockstep.peer.PeerDirectory;
 import lockstep.replica.NodeServices;
 import org.slf4j.Logger;
@@ -57,7 +56,7 @@ final class LoadMonitor {
     detector = new SlownessDetector(services.timeouts(), nowNanos);
     startNanos = nowNanos;
     lastTickNanos = nowNanos;
-    tickNanos = services.timeouts().failureNanos() / FailureDetector.TICKS_PER_TIMEOUT;
+    tickNanos = services.timeouts().getControlTickNanos();
     IntStream.range(0, directory.getDescriptor().shardCount())
         .forEach(shard -> shardLoads.add(new ShardLoad(shard, 0, List.of())));
   }

@@ -1,14 +1,13 @@
 package lockstep.node;
 
 import java.time.Duration;
-import lockstep.shard.ShardOptions;
+import lockstep.time.Timeouts;
 import lockstep.transport.Address;
 
 /**
  * The settings of one server.
  *
  * @param clusterName must match the name recorded in the data directory
- * @param failureTimeout silence after which a peer counts as failed and its shards elect
  * @param replacementDelay time for which a peer must be down before its replicas are rebuilt on
  *     other nodes
  * @param walSegmentBytes size of one preallocated WAL file
@@ -22,14 +21,14 @@ public record NodeOptions(
     int nodeId,
     String zone,
     Address listenAddress,
-    Duration failureTimeout,
+    Timeouts timeouts,
     Duration replacementDelay,
     int walSegmentBytes,
     long minWalBytes,
     int logCacheBytes,
     int maxDirectClients,
     ResourceLimits limits) {
-  public static final Duration DEFAULT_FAILURE_TIMEOUT = ShardOptions.DEFAULTS.failureTimeout();
+
   public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(5);
   public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;
   public static final long DEFAULT_MIN_WAL_BYTES = 512L << 20;

@@ -34,7 +34,6 @@ import lockstep.wire.WireReader;
  * by closing one entry per shard and handing its messages to the exchange.
  */
 final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
-  private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
 
   private final int index;
   private final EventLoop eventLoop;
@@ -66,7 +65,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
     random = new Random(environment.random().nextLong());
     int shardCount = services.directory().getDescriptor().shardCount();
     logWriter = new LogWriter(services.wal(), shardCount);
-    tickNanos = services.timeouts().failureNanos() / TICKS_PER_FAILURE_TIMEOUT;
+    tickNanos = services.timeouts().getShardTickNanos();
     meter = new LoopMeter(eventLoop, shardCount, tickNanos);
     port = node.getNetworkLoop().getExchange().addPort(eventLoop, this);
     clients = new ForwardedClients(new ClientDispatcher(this, node));

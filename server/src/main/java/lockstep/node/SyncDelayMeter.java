@@ -2,8 +2,8 @@ package lockstep.node;
 
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
-import lockstep.peer.FailureDetector;
 import lockstep.storage.WriteAheadLog;
+import lockstep.time.Timeouts;
 
 /** Measures how long the records that are pending at a tick wait to be durable. Thread-safe. */
 final class SyncDelayMeter {
@@ -14,7 +14,8 @@ final class SyncDelayMeter {
   private final ArrayDeque<LogEnd> unsyncedEnds = new ArrayDeque<>();
 
   /** A single slow sync is not slowness: those of a whole failure timeout must be. */
-  private final MovingMedian delays = new MovingMedian(2 * FailureDetector.TICKS_PER_TIMEOUT - 1);
+  private final MovingMedian delays =
+      new MovingMedian(2 * Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT - 1);
 
   private long maxDelayNanos;
 

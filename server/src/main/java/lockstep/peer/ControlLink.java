@@ -2,6 +2,7 @@ package lockstep.peer;
 
 import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.ControlMessage.Pong;
+import lockstep.time.Timeouts;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
 import lockstep.transport.MessageSender;
@@ -20,7 +21,7 @@ final class ControlLink implements PeerConnection.Listener {
   }
 
   /** Silence after which a connection is closed, rather than left to TCP's growing backoff. */
-  private static final int MAX_SILENT_TICK_COUNT = 8 * FailureDetector.TICKS_PER_TIMEOUT;
+  private static final int MAX_SILENT_TICK_COUNT = 8 * Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT;
 
   private static final String SILENCE_REASON = "it does not answer";
 
@@ -71,9 +72,9 @@ final class ControlLink implements PeerConnection.Listener {
   void handleTick() {
     silentTickCount++;
     if (silentTickCount > MAX_SILENT_TICK_COUNT
-        || (relay != null && silentTickCount > 2 * FailureDetector.TICKS_PER_TIMEOUT)) {
+        || (relay != null && silentTickCount > 2 * Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT)) {
       handleClose(SILENCE_REASON);
-    } else if (silentTickCount == FailureDetector.TICKS_PER_TIMEOUT + 1) {
+    } else if (silentTickCount == Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT + 1) {
       isAnswering = false;
       listener.handleFailure(SILENCE_REASON);
     }

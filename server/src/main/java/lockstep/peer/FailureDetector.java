@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.peer.ControlMessage.Pong;
-import lockstep.raft.RaftTimeouts;
+import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,6 @@ import org.slf4j.LoggerFactory;
  * on the control loop.
  */
 public final class FailureDetector {
-  /** {@link #handleTick} must be called this many times per failure timeout. */
-  public static final int TICKS_PER_TIMEOUT = 10;
 
   private static final int TICKS_PER_PING = 2;
 
@@ -30,7 +28,7 @@ public final class FailureDetector {
   private final PeerDirectory directory;
   private final PeerEvents events;
   private final Map<Peer, Monitor> monitors = new LinkedHashMap<>();
-  private final RaftTimeouts timeouts;
+  private final Timeouts timeouts;
   private long tickCount;
 
   /** Whether this process started with peers, and none has reached it. Its address may be wrong. */
@@ -41,7 +39,7 @@ public final class FailureDetector {
       Network network,
       PeerDirectory directory,
       PeerEvents events,
-      RaftTimeouts timeouts) {
+      Timeouts timeouts) {
     this.timeouts = timeouts;
     this.loop = loop;
     this.network = network;

@@ -43,13 +43,13 @@ final class ElectionTimer {
 
   /** Waits for the answers to a pre-vote, which need no disk write. */
   void scheduleAfterPreVote() {
-    scheduleRandomly(state.timeouts.failureNanos() / 2);
+    scheduleRandomly(state.timeouts.getFailureNanos() / 2);
   }
 
   /** Waits for an election to finish; longer each time, in case the disks are slow. */
   void scheduleAfterVote() {
     int shift = Math.min(unsuccessfulTermCount++, MAX_BACKOFF_SHIFT);
-    scheduleRandomly((state.timeouts.failureNanos() / 2) << shift);
+    scheduleRandomly((state.timeouts.getFailureNanos() / 2) << shift);
     voteNanos = state.host.nanoTime();
   }
 

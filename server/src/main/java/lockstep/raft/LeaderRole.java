@@ -164,7 +164,7 @@ public final class LeaderRole implements Role {
   /** Returns whether commits wait for a voter that is catching up, if there is one. */
   boolean isCommitBlocked() {
     return countCurrentVoters() < state.getMembership().getQuorumSize()
-        || state.host.nanoTime() - lastProgressNanos > state.timeouts.failureNanos();
+        || state.host.nanoTime() - lastProgressNanos > state.timeouts.getFailureNanos();
   }
 
   void handleReply(ReplicaAddress source, RaftMessage reply) {

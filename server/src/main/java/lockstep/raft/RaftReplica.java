@@ -9,6 +9,7 @@ import lockstep.raft.RaftMessage.LogSuffix;
 import lockstep.raft.RaftMessage.SnapshotRequired;
 import lockstep.raft.RaftMessage.VoteReply;
 import lockstep.raft.RaftMessage.VoteRequest;
+import lockstep.time.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ public final class RaftReplica {
   /** This replica's vote in the current term, until the term has a leader. */
   private @Nullable CastVote undecidedVote;
 
-  public RaftReplica(SavedState saved, RaftHost host, RaftTimeouts timeouts) {
+  public RaftReplica(SavedState saved, RaftHost host, Timeouts timeouts) {
     this.host = host;
     state = new RaftState(saved, host, timeouts);
     electionTimer = new ElectionTimer(state);
@@ -375,7 +376,7 @@ public final class RaftReplica {
     // The first successor does not support a later one that only detected the failure sooner.
     if (role instanceof FollowerRole
         && refused != null
-        && host.nanoTime() - refused.nanos() < state.timeouts.failureNanos()) {
+        && host.nanoTime() - refused.nanos() < state.timeouts.getFailureNanos()) {
       handlePreVote(refused.source(), refused.request());
     }
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lockstep.raft.RaftMessage.VoteReply;
 import lockstep.raft.RaftMessage.VoteRequest;
+import lockstep.time.Timeouts;
 
 /** What all roles of a replica share: the term, the vote, the log and the rules for saving them. */
 final class RaftState {
@@ -12,7 +13,7 @@ final class RaftState {
   final long replicaId;
   final RaftLog log;
   final RaftHost host;
-  final RaftTimeouts timeouts;
+  final Timeouts timeouts;
 
   /** See {@link RaftReplica#setMinElectionTerm}. */
   long minElectionTerm;
@@ -24,7 +25,7 @@ final class RaftState {
   private long votePosition;
   private boolean isVoteSynced = true;
 
-  RaftState(SavedState saved, RaftHost host, RaftTimeouts timeouts) {
+  RaftState(SavedState saved, RaftHost host, Timeouts timeouts) {
     this.replicaId = saved.replicaId();
     this.term = saved.term();
     this.votedFor = saved.votedFor();

@@ -71,7 +71,7 @@ final class Replicator {
   boolean isActive() {
     return state.host.isNodeAlive(target.nodeId())
         ? !state.isSilent(target.nodeId(), lastReplyNanos)
-        : state.host.nanoTime() - lastReplyNanos <= 2 * state.timeouts.failureNanos();
+        : state.host.nanoTime() - lastReplyNanos <= 2 * state.timeouts.getFailureNanos();
   }
 
   /** Returns whether the replica answers and has been sent every committed entry. */

@@ -9,7 +9,7 @@ import lockstep.raft.LeaderRole;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
-import lockstep.raft.RaftTimeouts;
+import lockstep.time.Timeouts;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +27,7 @@ final class GroupMaintenance {
   private final LeaderRole leader;
   private final ReplicaContext context;
   private final PeerDirectory directory;
-  private final RaftTimeouts timeouts;
+  private final Timeouts timeouts;
   private long nextTransferNanos;
   private long transferBackoffNanos;
 
@@ -72,7 +72,7 @@ final class GroupMaintenance {
 
   private void sampleLoad() {
     long elapsedNanos = context.nanoTime() - sampleNanos;
-    if (elapsedNanos < timeouts.failureNanos()) {
+    if (elapsedNanos < timeouts.getFailureNanos()) {
       return;
     }
     List<Integer> laggingNodeIds =

@@ -62,7 +62,7 @@ final class LostCommitGuard {
     if (lostEntry == null || context.nanoTime() - nextNoticeNanos < 0) {
       return;
     }
-    nextNoticeNanos = context.nanoTime() + context.getServices().timeouts().failureNanos();
+    nextNoticeNanos = context.nanoTime() + context.getServices().timeouts().getFailureNanos();
     for (Member member : raft.getMembership().members()) {
       context.sendToNode(member.nodeId(), new ReplicaMessage.CommitLost(shard, lostEntry));
     }

@@ -7,11 +7,11 @@ import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.RestartProver;
 import lockstep.raft.EntryId;
-import lockstep.raft.RaftTimeouts;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.SnapshotStore;
 import lockstep.storage.UnchosenFiles;
 import lockstep.storage.WriteAheadLog;
+import lockstep.time.Timeouts;
 
 /**
  * The thread-safe parts of a node that its replicas use.
@@ -29,7 +29,7 @@ public record NodeServices(
     SnapshotStore snapshots,
     UnchosenFiles unchosenFiles,
     StateMachineFactory stateMachineFactory,
-    RaftTimeouts timeouts,
+    Timeouts timeouts,
     int logCacheBytes,
     MemoryBudget memory,
     Executor largeLoadExecutor,

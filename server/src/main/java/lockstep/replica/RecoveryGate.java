@@ -150,7 +150,7 @@ final class RecoveryGate {
     }
     evaluateReports(/* skip= */ null);
     if (context.nanoTime() - nextQueryNanos >= 0) {
-      nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos() / 2;
+      nextQueryNanos = context.nanoTime() + context.getServices().timeouts().getFailureNanos() / 2;
       // This replica's membership may be outdated, so any node may be a voter.
       directory.getPeers().forEach(peer -> handleNodeConnected(peer.getNodeId()));
     }

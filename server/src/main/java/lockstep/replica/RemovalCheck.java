@@ -95,7 +95,7 @@ final class RemovalCheck {
 
   void queryLeaderIfDue(@Nullable Integer leader) {
     if (leader != null && context.nanoTime() - nextQueryNanos >= 0) {
-      nextQueryNanos = context.nanoTime() + context.getServices().timeouts().failureNanos();
+      nextQueryNanos = context.nanoTime() + context.getServices().timeouts().getFailureNanos();
       RaftLog log = raft.getLog();
       context.sendToNode(
           leader,

@@ -17,6 +17,7 @@ import lockstep.node.ResourceLimits;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.shard.ShardOptions;
 import lockstep.storage.TmpfsMarkerStore;
+import lockstep.time.Timeouts;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyNetwork;
@@ -57,7 +58,7 @@ public record ServerConfiguration(
             createIntParser(1, 128),
             Math.min(loopCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
         parseNodeOptions(file, Runtime.getRuntime().maxMemory()),
-        parseShardOptions(file),
+        new ShardOptions(parseTimeouts(file)),
         parseSandboxLimits(file));
   }
 
@@ -104,7 +105,7 @@ public record ServerConfiguration(
         nodeId,
         file.getValue(Setting.ZONE, ValueParsers::parseName, "node-" + nodeId),
         parseListenAddress(file),
-        parseFailureTimeout(file),
+        parseTimeouts(file),
         file.getValue(
             Setting.REPLACEMENT_DELAY_MS,
             createMillisParser(1000),
@@ -196,9 +197,8 @@ public record ServerConfiguration(
             + ": set tls-credential-file, or allow-insecure-network=true on a trusted network");
   }
 
-  private static ShardOptions parseShardOptions(ConfigurationFile file)
-      throws ConfigurationException {
-    ShardOptions defaults = ShardOptions.DEFAULTS;
+  private static Timeouts parseTimeouts(ConfigurationFile file) throws ConfigurationException {
+    Timeouts defaults = Timeouts.DEFAULTS;
     Duration sessionTimeout =
         file.getValue(
             Setting.SESSION_TIMEOUT_MS, createMillisParser(1000), defaults.sessionTimeout());
@@ -207,18 +207,14 @@ public record ServerConfiguration(
     Duration reconnectTimeout =
         file.getValue(
             Setting.RECONNECT_TIMEOUT_MS, createMillisParser(0), defaults.reconnectTimeout());
+    Duration failureTimeout =
+        file.getValue(
+            Setting.FAILURE_TIMEOUT_MS, createMillisParser(50), defaults.failureTimeout());
     try {
-      return new ShardOptions(
-          sessionTimeout, takerTimeout, reconnectTimeout, parseFailureTimeout(file));
+      return new Timeouts(sessionTimeout, takerTimeout, reconnectTimeout, failureTimeout);
     } catch (IllegalArgumentException conflict) {
       throw file.createError(String.valueOf(conflict.getMessage()));
     }
-  }
-
-  private static Duration parseFailureTimeout(ConfigurationFile file)
-      throws ConfigurationException {
-    return file.getValue(
-        Setting.FAILURE_TIMEOUT_MS, createMillisParser(50), NodeOptions.DEFAULT_FAILURE_TIMEOUT);
   }
 
   private static SandboxLimits parseSandboxLimits(ConfigurationFile file)

@@ -2,11 +2,12 @@ package lockstep.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
-import lockstep.raft.RaftTimeouts;
+import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
 
 class SlownessDetectorTest {
@@ -14,7 +15,10 @@ class SlownessDetectorTest {
   private static final long TICK_MILLIS = 25;
 
   private final List<SlownessDetector> detectors =
-      Stream.generate(() -> new SlownessDetector(new RaftTimeouts(250 * MILLISECOND), 0))
+      Stream.generate(
+              () ->
+                  new SlownessDetector(
+                      Timeouts.DEFAULTS.withFailureTimeout(Duration.ofMillis(250)), 0))
           .limit(5)
           .toList();
   private long nowNanos;

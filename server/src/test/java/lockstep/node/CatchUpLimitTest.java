@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import lockstep.storage.WriteAheadLog;
+import lockstep.time.Timeouts;
 import lockstep.transport.Address;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,7 @@ class CatchUpLimitTest {
             0,
             "zone",
             new Address("localhost", 7400),
-            NodeOptions.DEFAULT_FAILURE_TIMEOUT,
+            Timeouts.DEFAULTS,
             Duration.ofMinutes(5),
             SEGMENT_BYTES,
             4L * SEGMENT_BYTES,

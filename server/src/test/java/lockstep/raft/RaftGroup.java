@@ -2,6 +2,7 @@ package lockstep.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import lockstep.time.Timeouts;
 
 /** Raft replicas whose messages, syncs, failure detector and clock a test script controls. */
 final class RaftGroup {
@@ -152,7 +154,7 @@ final class RaftGroup {
           new RaftReplica(
               new SavedState(node + 1L, 0, 0, 0, new RaftLog(origin)),
               this,
-              new RaftTimeouts(FAILURE_NANOS));
+              Timeouts.DEFAULTS.withFailureTimeout(Duration.ofNanos(FAILURE_NANOS)));
     }
 
     boolean canSync() {

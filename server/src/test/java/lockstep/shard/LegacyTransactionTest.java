@@ -73,7 +73,7 @@ class LegacyTransactionTest {
               committedIds.stream().filter(id -> (id & mask) != 0).toList());
     }
     // The requests of the old sessions stay pending until those expire.
-    fixture.advanceTime(ShardOptions.DEFAULTS.sessionTimeout().plusSeconds(10));
+    fixture.advanceTime(ShardOptions.DEFAULTS.timeouts().sessionTimeout().plusSeconds(10));
     fixture.checkQuiescence();
   }
 

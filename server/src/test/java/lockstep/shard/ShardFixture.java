@@ -49,7 +49,7 @@ final class ShardFixture {
 
   ShardFixture(int shardCount, ShardOptions options) {
     factory = new ShardStateMachineFactory(options, evaluator);
-    tickInterval = options.getTickInterval();
+    tickInterval = Duration.ofNanos(options.timeouts().getShardTickNanos());
     this.shardCount = shardCount;
     for (int index = 0; index < shardCount; index++) {
       shards.add(new TestShard(this, index));

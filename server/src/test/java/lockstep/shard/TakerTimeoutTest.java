@@ -6,6 +6,7 @@ import java.time.Duration;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,15 +19,16 @@ class TakerTimeoutTest {
   private ObjectName channel;
 
   private void holdValue(long failureMillis, long takerMillis) {
-    ShardOptions defaults = ShardOptions.DEFAULTS;
+    Timeouts defaults = Timeouts.DEFAULTS;
     fixture =
         new ShardFixture(
             1,
             new ShardOptions(
-                defaults.sessionTimeout(),
-                Duration.ofMillis(takerMillis),
-                defaults.reconnectTimeout(),
-                Duration.ofMillis(failureMillis)));
+                new Timeouts(
+                    defaults.sessionTimeout(),
+                    Duration.ofMillis(takerMillis),
+                    defaults.reconnectTimeout(),
+                    Duration.ofMillis(failureMillis))));
     holder = fixture.connect(0);
     successor = fixture.connect(0);
     channel = fixture.createName("tasks", 0);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
+import lockstep.time.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,8 +221,8 @@ public record ConsumerOptions(
 
   /** Returns the delay after attempt {@code attemptNumber} has failed. */
   public Duration computeRetryDelay(int attemptNumber) {
-    double maxNanos = (double) Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
+    long maxNanos = Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
     return Duration.ofNanos(
-        (long) Math.min(Math.scalb((double) retryDelay.toNanos(), attemptNumber - 1), maxNanos));
+        Backoff.computeDelayNanos(retryDelay.toNanos(), maxNanos, attemptNumber - 1));
   }
 }

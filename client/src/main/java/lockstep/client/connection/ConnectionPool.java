@@ -1,5 +1,6 @@
 package lockstep.client.connection;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.Limits;
 import lockstep.protocol.NodeAddress;
 import lockstep.protocol.ServerMessage;
+import lockstep.time.Backoff;
 import lockstep.transport.Address;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool {
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   public static final int TICKS_PER_HEARTBEAT = 4;
-
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The seeds that a new client tries at once, however many it has. */
   private static final int INITIAL_ATTEMPT_COUNT = 3;
@@ -237,7 +236,7 @@ public final class ConnectionPool {
     boolean isReady;
     boolean isBackingOff;
     int unneededTickCount;
-    long backoffNanos = MIN_BACKOFF_NANOS;
+    final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(500));
     String lastError = "no answer";
     boolean wasRefused;
 
@@ -341,7 +340,7 @@ public final class ConnectionPool {
         ready.close("node " + nodeId + " is already connected");
       } else {
         isReady = true;
-        backoffNanos = MIN_BACKOFF_NANOS;
+        backoff.reset();
       }
     }
 
@@ -363,8 +362,9 @@ public final class ConnectionPool {
         findUnconnectedNodes().forEach(gateways::postpone);
       }
       isBackingOff = true;
-      loop.schedule(random.nextLong(backoffNanos / 2, backoffNanos), this::finishBackoff);
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      long delayNanos = backoff.getDelayNanos();
+      loop.schedule(random.nextLong(delayNanos / 2, delayNanos), this::finishBackoff);
+      backoff.increaseDelay();
       listener.handleClosed(closed);
       refresh();
     }

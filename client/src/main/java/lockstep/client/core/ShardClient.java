@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
+import lockstep.time.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardClient implements ClientSession.Transport {
   private static final int MAX_UNANSWERED_READS = 4096;
-  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
   /** From this retry delay, which an election does not reach, the gateway may be the cause. */
   private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
@@ -76,7 +76,7 @@ final class ShardClient implements ClientSession.Transport {
 
   private boolean isRetrying;
   private boolean isRetryScheduled;
-  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private final Backoff retryBackoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(320));
 
   ShardClient(int index, ConnectionPool pool, CommandQueue commands, RandomGenerator random) {
     this.index = index;
@@ -124,7 +124,7 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   private boolean isSearching() {
-    return isRetryScheduled && retryDelayNanos >= SEARCH_DELAY_NANOS;
+    return isRetryScheduled && retryBackoff.getDelayNanos() >= SEARCH_DELAY_NANOS;
   }
 
   @Override
@@ -215,7 +215,7 @@ final class ShardClient implements ClientSession.Transport {
       return;
     }
     isRetryScheduled = true;
-    commands.scheduler.loop.schedule(retryDelayNanos, this::retry);
+    commands.scheduler.loop.schedule(retryBackoff.getDelayNanos(), this::retry);
     if (isSearching() || pool.isDirect()) {
       pool.connectToNeededServers();
     }
@@ -229,7 +229,7 @@ final class ShardClient implements ClientSession.Transport {
     isRetrying = false;
     isRetryScheduled = false;
     if (wasWaiting) {
-      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+      retryBackoff.increaseDelay();
     }
     if (connection == null) {
       scheduleRetry();
@@ -270,17 +270,14 @@ final class ShardClient implements ClientSession.Transport {
    * has failed. If it reaches no shard at all, waiting delays no other work.
    */
   private boolean isUnreachable() {
-    return connection == null
-        && retryDelayNanos >= MAX_RETRY_DELAY_NANOS
-        && hasOutage()
-        && !isReachable();
+    return connection == null && retryBackoff.isAtMaximum() && hasOutage() && !isReachable();
   }
 
   /** Like {@link #isUnreachable}, but also if this client reaches no shard, or no server. */
   boolean isKnownUnreachable() {
     ServerConnection gateway = pool.getGateway();
     return connection == null
-        && retryDelayNanos >= MAX_RETRY_DELAY_NANOS
+        && retryBackoff.isAtMaximum()
         && (gateway == null || gateway.getStatus().unreachableShards().contains(index))
         && !isReachable();
   }
@@ -299,11 +296,7 @@ final class ShardClient implements ClientSession.Transport {
   @Override
   public void handleAttached() {
     boundConnections.removeIf(bound -> !bound.equals(connection));
-    resetRetryDelay();
-  }
-
-  private void resetRetryDelay() {
-    retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    retryBackoff.reset();
   }
 
   void handleConnectionClosed(ServerConnection closed) {
@@ -381,7 +374,7 @@ final class ShardClient implements ClientSession.Transport {
     recordReceipt(receipt);
     Query read = unansweredReads.remove(readId);
     if (read != null) {
-      resetRetryDelay();
+      retryBackoff.reset();
       read.complete(reply);
       sendWaitingReads();
     }

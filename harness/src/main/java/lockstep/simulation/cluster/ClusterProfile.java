@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import lockstep.node.NodeOptions;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.environment.Scheduler;
+import lockstep.time.Timeouts;
 
 /**
  * The size, the settings and the hardware of one seed's cluster. The storage limits are small, so
@@ -41,7 +42,7 @@ public record ClusterProfile(
     SplittableRandom random = scheduler.getRandom();
     int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
     int walSegmentBytes = (32 << 10) << random.nextInt(4);
-    ShardOptions defaults = ShardOptions.DEFAULTS;
+    Timeouts defaults = Timeouts.DEFAULTS;
     Duration takerTimeout =
         random.nextBoolean()
             ? defaults.takerTimeout()
@@ -55,7 +56,7 @@ public record ClusterProfile(
         variesAllTimeouts && random.nextBoolean()
             ? Duration.ofMillis(scheduler.drawLogUniform(50, takerTimeout.toMillis()))
             : defaults.reconnectTimeout();
-    List<Integer> batchSizes = List.of(defaults.maxBatchSize(), 1, 2, 3);
+    List<Integer> batchSizes = List.of(ShardOptions.DEFAULTS.maxBatchSize(), 1, 2, 3);
     return new ClusterProfile(
         replicaCount + Math.max(0, random.nextInt(-2, replicaCount == 3 ? 3 : 2)),
         replicaCount,
@@ -70,10 +71,11 @@ public record ClusterProfile(
             ? NodeOptions.DEFAULT_REPLACEMENT_DELAY
             : Duration.ofMillis(scheduler.drawLogUniform(100, 2000)),
         new ShardOptions(
-            takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
-            takerTimeout,
-            reconnectTimeout,
-            failureTimeout,
+            new Timeouts(
+                takerTimeout.plusMillis(scheduler.drawLogUniform(100, 6000)),
+                takerTimeout,
+                reconnectTimeout,
+                failureTimeout),
             batchSizes.get(Math.floorMod(scheduler.getSeed(), batchSizes.size()))),
         scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
         scheduler.drawLogUniform(4 << 10, 256 << 10),
@@ -84,20 +86,24 @@ public record ClusterProfile(
   /** Stretches {@code nanos}, which suits the default failure timeout, if this one is longer. */
   public long scaleDuration(long nanos) {
     double ratio =
-        (double) shardOptions.failureTimeout().toNanos()
-            / ShardOptions.DEFAULTS.failureTimeout().toNanos();
+        (double) shardOptions.timeouts().failureTimeout().toNanos()
+            / Timeouts.DEFAULTS.failureTimeout().toNanos();
     return (long) (nanos * Math.max(1, ratio));
   }
 
   /** Extends the limit {@code nanos} for progress by the waits of a longer failure timeout. */
   public long extendTimeout(long nanos) {
     long excessNanos =
-        shardOptions.failureTimeout().minus(ShardOptions.DEFAULTS.failureTimeout()).toNanos();
+        shardOptions
+            .timeouts()
+            .failureTimeout()
+            .minus(Timeouts.DEFAULTS.failureTimeout())
+            .toNanos();
     return nanos + MAX_AWAITED_TIMEOUT_COUNT * Math.max(0, excessNanos);
   }
 
   /** Returns whether takers have the production timeout, which no server fault may use up. */
   public boolean hasDefaultTakerTimeout() {
-    return shardOptions.takerTimeout().equals(ShardOptions.DEFAULTS.takerTimeout());
+    return shardOptions.timeouts().takerTimeout().equals(Timeouts.DEFAULTS.takerTimeout());
   }
 }

@@ -88,7 +88,7 @@ public final class SimulatedCluster {
               nodeId,
               "zone" + nodeId,
               addresses.get(nodeId),
-              profile.shardOptions().failureTimeout(),
+              profile.shardOptions().timeouts(),
               profile.replacementDelay(),
               profile.walSegmentBytes(),
               profile.minWalBytes(),

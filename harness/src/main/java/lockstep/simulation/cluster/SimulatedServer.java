@@ -119,7 +119,7 @@ public final class SimulatedServer {
             options.nodeId(),
             options.zone(),
             options.listenAddress(),
-            options.failureTimeout(),
+            options.timeouts(),
             options.replacementDelay(),
             options.walSegmentBytes(),
             options.minWalBytes(),

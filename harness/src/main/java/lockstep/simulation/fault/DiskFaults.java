@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import lockstep.raft.RaftTimeouts;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
@@ -200,8 +199,7 @@ final class DiskFaults {
 
   /** Returns the time for which a replica that has a proof still waits for absent peers. */
   private long getProofDuration() {
-    return new RaftTimeouts(context.cluster.getProfile().shardOptions().failureTimeout().toNanos())
-        .getElectionNanos();
+    return context.cluster.getProfile().shardOptions().timeouts().getElectionNanos();
   }
 
   /** A crash is the likeliest way, since it keeps a server's proof, but not its observations. */

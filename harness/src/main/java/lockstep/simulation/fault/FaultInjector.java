@@ -98,7 +98,7 @@ public final class FaultInjector {
       diskFaults.rollBackRestart();
     }
     ClusterProfile profile = context.cluster.getProfile();
-    boolean isDetectionSlow = profile.shardOptions().failureTimeout().toNanos() > 3 * SECOND;
+    boolean isDetectionSlow = profile.shardOptions().timeouts().getFailureNanos() > 3 * SECOND;
     if (profile.hasDefaultTakerTimeout() && (isDetectionSlow || scheduler.drawBoolean(0.25))) {
       GatewayFailure.runOutage(context, networkFaults);
     }

@@ -10,6 +10,7 @@ import lockstep.shard.ShardOptions;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,10 +27,7 @@ class LongTimeoutRestartTest {
           Duration.ofHours(1),
           SimulatedCluster.DEFAULT_HEAP_BYTES,
           new ShardOptions(
-              ShardOptions.DEFAULTS.sessionTimeout(),
-              ShardOptions.DEFAULTS.takerTimeout(),
-              ShardOptions.DEFAULTS.reconnectTimeout(),
-              Duration.ofNanos(FAILURE_TIMEOUT)));
+              Timeouts.DEFAULTS.withFailureTimeout(Duration.ofNanos(FAILURE_TIMEOUT))));
   private final SimulatedServer restarted = nodes.getLeader(0);
   private final SimulatedServer holder = nodes.getPeers(restarted).get(0);
   private final SimulatedServer observer = nodes.getPeers(restarted).get(1);

@@ -10,10 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
-import lockstep.node.NodeOptions;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
+import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
 
 /** Single interleavings that involve Raft, storage, the state machine and a client together. */
@@ -318,8 +318,7 @@ class NodeRecoveryTest {
   void idleShardsShareTimersAndFrames() {
     // With a frame or a timer of its own, each heartbeat would cause several events.
     int shardCount = 256;
-    long heartbeatCount =
-        shardCount * 2L * (10 * SECOND / NodeOptions.DEFAULT_FAILURE_TIMEOUT.toNanos());
+    long heartbeatCount = shardCount * 2L * (10 * SECOND / Timeouts.DEFAULTS.getFailureNanos());
     assertThat(countIdleEvents(shardCount) - countIdleEvents(1)).isLessThan(heartbeatCount / 2);
   }
 

@@ -1,5 +1,6 @@
 package lockstep.shard.leader;
 
+
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -71,13 +72,15 @@ final class SessionExpiry {
     this.log = log;
     this.gateway = gateway;
 
-    long tickNanos = options.getTickInterval().toNanos();
+    long tickNanos = options.timeouts().getShardTickNanos();
     maxTickGapNanos = tickNanos + MAX_TICK_DELAY_NANOS;
     // A pause between two ticks goes unnoticed, and delays the heartbeats.
-    takerTimeoutNanos = Math.max(options.takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
-    sessionTimeoutNanos = Math.max(options.sessionTimeout().toNanos(), takerTimeoutNanos);
-    reconnectTimeoutNanos = options.reconnectTimeout().toNanos();
-    failureTimeoutNanos = options.failureTimeout().toNanos();
+    takerTimeoutNanos =
+        Math.max(options.timeouts().takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
+    sessionTimeoutNanos =
+        Math.max(options.timeouts().sessionTimeout().toNanos(), takerTimeoutNanos);
+    reconnectTimeoutNanos = options.timeouts().reconnectTimeout().toNanos();
+    failureTimeoutNanos = options.timeouts().failureTimeout().toNanos();
     reroutingTimeoutNanos = REROUTING_TIMEOUT_COUNT * failureTimeoutNanos;
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = log.context.nanoTime();

@@ -1,5 +1,6 @@
 package lockstep.client.channel.queue;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.time.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * of a parked put and follows that of any other.
  */
 public final class ChannelQueue implements Request.Holder {
-  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A put that has no answer for this long has probably parked. */
   public static final long PARKED_PUT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -99,7 +99,7 @@ public final class ChannelQueue implements Request.Holder {
   /** Why the shard refuses writes, until it accepts one. */
   private @Nullable Result shortage;
 
-  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private final Backoff retryBackoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private long retryTime = ClientScheduler.NEVER;
 
   /** When a transaction first found unadmitted puts since the last answer. */
@@ -229,7 +229,7 @@ public final class ChannelQueue implements Request.Holder {
   }
 
   private void scheduleRetry() {
-    retryTime = scheduler.getTime() + retryDelayNanos;
+    retryTime = scheduler.getTime() + retryBackoff.getDelayNanos();
     scheduler.registerDeadline(retryTime);
   }
 
@@ -306,7 +306,7 @@ public final class ChannelQueue implements Request.Holder {
     }
     removeWrite(write, result.isRefusal() ? State.REMOVED : State.ACCEPTED);
     if (!result.isRefusal()) {
-      retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+      retryBackoff.reset();
       if (mode == Mode.PROBING && write.submissionNumber == submissionCount) {
         resumeSending();
       }
@@ -523,7 +523,7 @@ public final class ChannelQueue implements Request.Holder {
     } else if (retryTime <= now) {
       mode = Mode.PROBE_DUE;
       retryTime = ClientScheduler.NEVER;
-      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+      retryBackoff.increaseDelay();
     }
     scheduler.registerDeadline(retryTime);
     entries.values().forEach(entry -> registerFutureDeadline(entry.command, now));
