@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Locale;
 import lockstep.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
 
 /** The checks that {@link Instrumenter} inserts at steps, handlers and array allocations. */
 public final class Guard {
@@ -19,8 +20,10 @@ public final class Guard {
   @SuppressWarnings("ArrayRecordComponent")
   private record CountedMeters(Thread[] threads, Meter[] meters) {}
 
-  /** The meters of the long runs, which find their own faster here than through a thread-local. */
-  private static volatile CountedMeters longRuns = new CountedMeters(new Thread[0], new Meter[0]);
+  /**
+   * Null unless some run is long. Such a run finds its meter faster here than in a thread-local.
+   */
+  private static volatile @Nullable CountedMeters longRuns;
 
   /**
    * All runs count their steps while this refers to null, so a step usually costs two loads and a
@@ -33,34 +36,43 @@ public final class Guard {
   private Guard() {}
 
   static void setLongRuns(Meter[] meters) {
-    if (meters.length > 0 || longRuns.meters.length > 0) {
-      longRuns =
-          new CountedMeters(
-              Arrays.stream(meters).map(Meter::getThread).toArray(Thread[]::new), meters);
-    }
     if (meters.length > 0) {
+      Thread[] threads = Arrays.stream(meters).map(Meter::getThread).toArray(Thread[]::new);
+      longRuns = new CountedMeters(threads, meters);
       countingSwitch.clear();
     } else if (countingSwitch.refersTo(null)) {
+      longRuns = null;
       countingSwitch = new WeakReference<>(new Object());
     }
   }
 
-  /** Marks a function call or a loop iteration, at which a run can be aborted. */
+  /** Marks a loop iteration or a call of shipped code, at which a run can be aborted. */
   public static void step() {
     if (countingSwitch.get() == null) {
-      findMeter().countStep();
+      countStep();
     }
   }
 
-  private static Meter findMeter() {
+  /**
+   * Marks a call of Clojure's own code. These are most steps, so they count only while some run is
+   * long: any run that allocates much also passes {@link #step}.
+   */
+  public static void stepIfLong() {
+    if (longRuns != null) {
+      countStep();
+    }
+  }
+
+  private static void countStep() {
     CountedMeters counted = longRuns;
     Thread current = Thread.currentThread();
-    for (int index = 0; index < counted.threads.length; index++) {
+    for (int index = 0; counted != null && index < counted.threads.length; index++) {
       if (counted.threads[index] == current) {
-        return counted.meters[index];
+        counted.meters[index].countStep();
+        return;
       }
     }
-    return Meter.getCurrent();
+    Meter.getCurrent().countStep();
   }
 
   /** Runs first in each {@code catch} and {@code finally} of shipped code; an abort skips them. */

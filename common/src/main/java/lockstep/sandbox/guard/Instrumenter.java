@@ -172,8 +172,10 @@ public final class Instrumenter extends ClassVisitor {
     }
     // In Clojure's classes, recursion of unbounded size always passes through a virtual call.
     // A loop in the JDK over one of their iterators has its step in hasNext.
-    if (isShipped || (hasVirtualCall && !isDispatchClass()) || method.name.equals("hasNext")) {
+    if (isShipped || method.name.equals("hasNext")) {
       code.insert(createStep());
+    } else if (hasVirtualCall && !isDispatchClass()) {
+      code.insert(createGuardCall("stepIfLong", "()V"));
     }
     method.maxStack += 2;
   }
