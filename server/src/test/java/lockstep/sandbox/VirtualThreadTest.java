@@ -16,12 +16,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a stored comparator in a JDK with virtual threads: this one, or one installed beside it. */
 class VirtualThreadTest {
-  /** A lookup of a negative number allocates 2,000 MiB. */
+  /** A lookup of a negative number allocates 2 GB, in strings that fit into a region. */
   private static final String SET_SOURCE =
       """
       (sorted-set-by
        (fn [left right]
-         (dotimes [_ (if (neg? left) 2000 0)] (.hashCode (.repeat "x" 1048576)))
+         (dotimes [_ (if (neg? left) 20000 0)] (.hashCode (.repeat "x" 100000)))
          (compare left right))
        1)
       """;
