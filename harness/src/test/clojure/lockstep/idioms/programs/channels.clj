@@ -156,6 +156,17 @@
     (a/onto-chan! channel (range 6))
     (drain-channel channel)))
 
+(defprogram wrapped-transducer-runs-on-each-input
+  (let [channel (make-chan 1 (mapcat #(into [] (comp cat (dedupe) (partition-all 2)) [%])))]
+    (a/onto-chan! channel [[1 1 2 3] [] [3 4]])
+    (drain-channel channel)))
+
+(defprogram filtered-put-succeeds-until-close
+  (let [channel (make-chan 5 (comp (replace {:a :b}) (keep #{:b})))
+        results (mapv #(a/>!! channel %) [:a :b :c])]
+    (a/close! channel)
+    [results (a/>!! channel :c) (drain-channel channel)]))
+
 (defprogram transducer-exception-handler
   (let [channel (make-chan 5 (map #(/ 6 %)) (fn [failure] {:error (ex-message failure)}))]
     (a/onto-chan! channel [1 0 4])
