@@ -4,7 +4,7 @@ import java.util.List;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebuildingShardCount the shards that are reachable, and lack a voter until its replica is
  *     rebuilt, here or on another node
  * @param unchosenFileCount its files with copies that a forced recovery did not choose
- * @param shortages those of this node and of its live peers
+ * @param pressures those of this node and of its live peers
  * @param spareDiskBytes space that data may still use before writes are refused
  * @param replicaDiskBytes space that the placement of replicas may still use
  * @param stateHeapBytes estimated heap of its replicas
@@ -40,7 +40,7 @@ public record NodeHealth(
     List<Integer> oneWayNodeIds,
     int rebuildingShardCount,
     int unchosenFileCount,
-    List<Shortage> shortages,
+    List<ResourcePressure> pressures,
     long spareDiskBytes,
     long replicaDiskBytes,
     long stateHeapBytes,
@@ -75,15 +75,15 @@ public record NodeHealth(
 
   /** Returns whether {@code member} is a voter that is stalled, or behind and short of disk. */
   public boolean isStalledVoter(MemberStatus member) {
-    Shortage shortage = findShortage(member.nodeId());
-    boolean isDiskShort = shortage != null && shortage.resource() == Shortage.Resource.DISK;
+    ResourcePressure pressure = findResourcePressure(member.nodeId());
+    boolean isDiskShort = pressure != null && pressure.resource() == ResourcePressure.Resource.DISK;
     return member.isVoter()
         && (stalledNodeIds.contains(member.nodeId()) || (isDiskShort && !member.isCaughtUp()));
   }
 
-  public @Nullable Shortage findShortage(int nodeId) {
-    return shortages.stream()
-        .filter(shortage -> shortage.nodeId() == nodeId)
+  public @Nullable ResourcePressure findResourcePressure(int nodeId) {
+    return pressures.stream()
+        .filter(pressure -> pressure.nodeId() == nodeId)
         .findFirst()
         .orElse(null);
   }

@@ -18,10 +18,10 @@ public final class CapacityTracker {
   /** A node needs disk for this many snapshots besides the current one of each replica. */
   public static final int MAX_CONCURRENT_CHECKPOINTS = 2;
 
-  /** A shortage of heap ends below this share of the limit. */
+  /** Heap pressure ends below this share of the limit. */
   public static final double RESUME_FILL_RATIO = 15.0 / 16;
 
-  /** A move for balance alone must not bring a node close to a shortage. */
+  /** A move for balance alone must not bring a node close to resource pressure. */
   private static final double BALANCING_FILL_RATIO = 0.875;
 
   private static final double OVERCOMMITTED_FILL_RATIO = 1.125;
@@ -82,7 +82,8 @@ public final class CapacityTracker {
   }
 
   /**
-   * Returns whether {@code nodeId} can take a replica of {@code shard} without a lasting shortage.
+   * Returns whether {@code nodeId} can take a replica of {@code shard} without lasting resource
+   * pressure.
    */
   boolean hasRoom(int nodeId, int shard, boolean isRepair) {
     NodeCapacity capacity = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN);

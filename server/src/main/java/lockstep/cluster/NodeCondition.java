@@ -1,7 +1,7 @@
 package lockstep.cluster;
 
-/** A node as the planners see it. One that {@code hasShortage} takes no further replica. */
-public record NodeCondition(int nodeId, String zone, Health health, boolean hasShortage) {
+/** A node as the planners see it. One that {@code hasResourcePressure} takes no further replica. */
+public record NodeCondition(int nodeId, String zone, Health health, boolean hasResourcePressure) {
   /** Ordered from best to worst. */
   public enum Health {
     /** Can take replicas. */

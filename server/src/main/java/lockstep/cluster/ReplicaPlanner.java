@@ -60,7 +60,7 @@ public final class ReplicaPlanner {
   /**
    * Returns at most one change per shard. A node absent from {@code nodes} counts as leaving. Light
    * shards move first, so a busy one, whose log is costly to copy, moves only if it must. The large
-   * shards of a node with a shortage precede them.
+   * shards of a node under resource pressure precede them.
    *
    * @param loads the utilization of each shard
    */
@@ -201,7 +201,7 @@ public final class ReplicaPlanner {
         .filter(
             node ->
                 node.health() == Health.HEALTHY
-                    && !node.hasShortage()
+                    && !node.hasResourcePressure()
                     && !nodeIds.contains(node.nodeId())
                     && capacity.hasRoom(node.nodeId(), route.shard(), isRepair))
         .map(node -> evaluateMove(route.shard(), nodeIds, node.nodeId()))
@@ -229,7 +229,7 @@ public final class ReplicaPlanner {
             .thenComparing(this::getHealth)
             .thenComparingDouble(
                 nodeId ->
-                    contributesToShortage(shard, nodeId)
+                    contributesToResourcePressure(shard, nodeId)
                         ? capacity.getFillRatio(nodeId, removedBytesByNode.getOrDefault(nodeId, 0L))
                         : 0)
             .thenComparing(nodeId -> replicaCount == 1 || !nodeId.equals(nodeIds.get(0)))
@@ -238,17 +238,19 @@ public final class ReplicaPlanner {
             .thenComparingInt(nodeId -> nodeId));
   }
 
-  /** Returns the size of a shard that contributes to a shortage, and 0 for any other. */
+  /** Returns the size of a shard that contributes to resource pressure, and 0 for any other. */
   private long getMovePriority(Route route) {
     return getNodeIds(route).stream()
-            .anyMatch(nodeId -> contributesToShortage(route.shard(), nodeId))
+            .anyMatch(nodeId -> contributesToResourcePressure(route.shard(), nodeId))
         ? capacity.getHeapBytes(route.shard())
         : 0;
   }
 
-  private boolean contributesToShortage(int shard, int nodeId) {
+  private boolean contributesToResourcePressure(int shard, int nodeId) {
     NodeCondition node = nodes.get(nodeId);
-    return node != null && node.hasShortage() && capacity.getHeapBytes(shard) > meanShardBytes;
+    return node != null
+        && node.hasResourcePressure()
+        && capacity.getHeapBytes(shard) > meanShardBytes;
   }
 
   private void recordRemoval(int shard, int nodeId) {

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import lockstep.shard.ShardStatistics;
@@ -156,13 +156,13 @@ final class PrometheusMetrics {
 
   private void addResources(NodeView view) {
     NodeHealth health = view.health();
-    Shortage shortage = health.findShortage(view.status().nodeId());
+    ResourcePressure pressure = health.findResourcePressure(view.status().nodeId());
     addGauges(
         "shortage",
         "1 while this node refuses writes that add data.",
         "resource",
-        Shortage.Resource.values(),
-        resource -> shortage != null && shortage.resource() == resource ? 1 : 0);
+        ResourcePressure.Resource.values(),
+        resource -> pressure != null && pressure.resource() == resource ? 1 : 0);
     addGauge("disk_spare_bytes", "Disk space that data may still use.", health.spareDiskBytes());
     addGauge("wal_bytes", "Size of the retained write-ahead log.", view.status().walBytes());
     addGauge(

@@ -247,6 +247,6 @@ final class Balancer {
         node.nodeId(),
         node.zone(),
         health,
-        (peer == null ? directory.getShortage() : peer.getShortage()) != null);
+        (peer == null ? directory.getResourcePressure() : peer.getResourcePressure()) != null);
   }
 }

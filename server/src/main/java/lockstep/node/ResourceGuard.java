@@ -10,9 +10,9 @@ import lockstep.cluster.CapacityTracker;
 import lockstep.cluster.NodeCapacity;
 import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.replica.NodeServices;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardUsage;
@@ -66,7 +66,7 @@ final class ResourceGuard {
   private boolean isHeapShort;
   private volatile DiskSpace diskSpace = new DiskSpace(0, 0, 0, false);
   private volatile long positionLimit = Long.MAX_VALUE;
-  private volatile Map<Integer, Shortage> shortagesByShard = Map.of();
+  private volatile Map<Integer, ResourcePressure> shortagesByShard = Map.of();
   private volatile List<Integer> excessShards = List.of();
 
   ResourceGuard(
@@ -130,7 +130,7 @@ final class ResourceGuard {
   }
 
   /** Thread-safe. */
-  Map<Integer, Shortage> getShortagesByShard() {
+  Map<Integer, ResourcePressure> getShortagesByShard() {
     return shortagesByShard;
   }
 
@@ -141,9 +141,9 @@ final class ResourceGuard {
 
   /** Counts {@code bytes} that this node has logged for {@code shard}. Thread-safe. */
   void countLoggedBytes(int shard, long bytes) {
-    Shortage shortage = findDiskShortage(shard);
-    if (shortage != null) {
-      throttle.countBytes(shard, shortage.isCritical() ? CRITICAL_SLOWDOWN * bytes : bytes);
+    ResourcePressure pressure = findDiskShortage(shard);
+    if (pressure != null) {
+      throttle.countBytes(shard, pressure.isCritical() ? CRITICAL_SLOWDOWN * bytes : bytes);
     }
   }
 
@@ -160,10 +160,12 @@ final class ResourceGuard {
     return findDiskShortage(shard) != null && throttle.isThrottled(shard);
   }
 
-  private @Nullable Shortage findDiskShortage(int shard) {
-    Map<Integer, Shortage> shortages = shortagesByShard;
-    Shortage shortage = shortages.isEmpty() ? null : shortages.get(shard);
-    return shortage != null && shortage.resource() == Shortage.Resource.DISK ? shortage : null;
+  private @Nullable ResourcePressure findDiskShortage(int shard) {
+    Map<Integer, ResourcePressure> pressures = shortagesByShard;
+    ResourcePressure pressure = pressures.isEmpty() ? null : pressures.get(shard);
+    return pressure != null && pressure.resource() == ResourcePressure.Resource.DISK
+        ? pressure
+        : null;
   }
 
   /**
@@ -236,24 +238,24 @@ final class ResourceGuard {
   }
 
   private void publishOwnShortage() {
-    Shortage shortage =
+    ResourcePressure pressure =
         isDiskShort || isHeapShort
-            ? new Shortage(
+            ? new ResourcePressure(
                 options.nodeId(),
-                isDiskShort ? Shortage.Resource.DISK : Shortage.Resource.HEAP,
+                isDiskShort ? ResourcePressure.Resource.DISK : ResourcePressure.Resource.HEAP,
                 isCritical)
             : null;
-    if (Objects.equals(shortage, services.directory().getShortage())) {
+    if (Objects.equals(pressure, services.directory().getResourcePressure())) {
       return;
     }
-    services.directory().setShortage(shortage);
-    if (shortage == null) {
+    services.directory().setResourcePressure(pressure);
+    if (pressure == null) {
       LOGGER.info("node {} accepts all writes again", options.nodeId());
     } else {
       LOGGER.warn(
           "node {} is {} and refuses writes that add data: {} MiB of disk are free (disk-reserve is {} MiB), and the state takes {} MiB (max-state-size is {} MiB)",
           options.nodeId(),
-          shortage.describeResource(),
+          pressure.describeResource(),
           diskSpace.freeBytes() >> 20,
           options.limits().diskReserveBytes() >> 20,
           state.getBytes() >> 20,
@@ -261,15 +263,15 @@ final class ResourceGuard {
     }
   }
 
-  private Map<Integer, Shortage> findShortagesByShard() {
-    Map<Integer, Shortage> shortages = new HashMap<>();
-    for (Shortage shortage : services.directory().findShortages()) {
+  private Map<Integer, ResourcePressure> findShortagesByShard() {
+    Map<Integer, ResourcePressure> pressures = new HashMap<>();
+    for (ResourcePressure pressure : services.directory().findResourcePressures()) {
       for (Route route : services.routes().getRoutes()) {
-        if (route.membership().findMemberOnNode(shortage.nodeId()) != null) {
-          shortages.merge(route.shard(), shortage, Shortage::combineWith);
+        if (route.membership().findMemberOnNode(pressure.nodeId()) != null) {
+          pressures.merge(route.shard(), pressure, ResourcePressure::combineWith);
         }
       }
     }
-    return shortages;
+    return pressures;
   }
 }

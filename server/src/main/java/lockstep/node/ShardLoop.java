@@ -8,13 +8,13 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
 import lockstep.cluster.TransferBudget;
 import lockstep.exchange.LoopPort;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.gateway.ForwardedClient;
 import lockstep.gateway.ForwardedClients;
+import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.peer.Peer;
 import lockstep.protocol.ServerMessage;
@@ -278,7 +278,7 @@ final class ShardLoop implements ReplicaContext, LoopPort.Receiver {
   }
 
   @Override
-  public Map<Integer, Shortage> getShortages() {
+  public Map<Integer, ResourcePressure> getResourcePressures() {
     return node.getControl().getResources().getShortagesByShard();
   }
 

@@ -104,7 +104,7 @@ final class StatusCollector {
         directory.getPeers().stream().filter(Peer::isOneWay).map(Peer::getNodeId).toList(),
         countRebuildingShards(cluster, directory),
         cluster.getServices().unchosenFiles().getFileCount(),
-        directory.findShortages(),
+        directory.findResourcePressures(),
         Math.max(0, resources.getDiskSpace().spareBytes()),
         resources.getReplicaDiskBytes(),
         resources.getStateHeapBytes(),

@@ -5,8 +5,8 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.NodeLoad;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
 import lockstep.evaluation.StalledCalls;
+import lockstep.memory.ResourcePressure;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
@@ -43,7 +43,7 @@ public sealed interface ControlMessage {
       long callerHostId,
       boolean isCallerAlive,
       boolean isDegraded,
-      @Nullable Shortage shortage,
+      @Nullable ResourcePressure pressure,
       List<Observation> observations)
       implements ControlMessage {}
 

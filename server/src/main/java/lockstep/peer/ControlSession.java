@@ -66,7 +66,7 @@ public final class ControlSession {
             events.getProver().handleClaim(boot, ping.claim()),
             directory.isAlive(boot.nodeId()),
             directory.isDegraded(),
-            directory.getShortage(),
+            directory.getResourcePressure(),
             positions.listObservations(boot)));
   }
 }

@@ -1,7 +1,7 @@
 package lockstep.peer;
 
 import java.util.List;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public final class Peer {
   private volatile boolean isOneWay;
   private volatile @Nullable Address resolvedAddress;
   private volatile boolean isDegraded;
-  private volatile @Nullable Shortage shortage;
+  private volatile @Nullable ResourcePressure pressure;
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
@@ -95,8 +95,8 @@ public final class Peer {
   }
 
   /** Returns what the peer lacks, or null if it lacks nothing or is down. */
-  public @Nullable Shortage getShortage() {
-    return isAlive ? shortage : null;
+  public @Nullable ResourcePressure getResourcePressure() {
+    return isAlive ? pressure : null;
   }
 
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
@@ -145,7 +145,7 @@ public final class Peer {
     if (pong.isDegraded()) {
       lastDegradedNanos = nowNanos;
     }
-    shortage = pong.shortage();
+    pressure = pong.pressure();
     if (!isAlive || reachesThisNode) {
       oneWaySinceNanos = nowNanos;
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ public final class PeerDirectory {
   private volatile boolean isStopping;
   private volatile boolean isSlow;
 
-  private volatile @Nullable Shortage shortage;
+  private volatile @Nullable ResourcePressure pressure;
 
   public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
     this.clusterName = clusterName;
@@ -133,17 +133,18 @@ public final class PeerDirectory {
   }
 
   /** Returns what this node lacks, or null. */
-  public @Nullable Shortage getShortage() {
-    return shortage;
+  public @Nullable ResourcePressure getResourcePressure() {
+    return pressure;
   }
 
-  public void setShortage(@Nullable Shortage newShortage) {
-    shortage = newShortage;
+  public void setResourcePressure(@Nullable ResourcePressure newPressure) {
+    pressure = newPressure;
   }
 
-  /** Returns the shortages of this node and of its live peers. */
-  public List<Shortage> findShortages() {
-    return Stream.concat(Stream.ofNullable(shortage), getPeers().stream().map(Peer::getShortage))
+  /** Returns the resource pressure of this node and of each live peer that has any. */
+  public List<ResourcePressure> findResourcePressures() {
+    return Stream.concat(
+            Stream.ofNullable(pressure), getPeers().stream().map(Peer::getResourcePressure))
         .filter(Objects::nonNull)
         .toList();
   }

@@ -102,7 +102,7 @@ final class GroupMaintenance {
 
   private void addReplica(int nodeId) {
     Peer peer = directory.findPeer(nodeId);
-    if (peer != null && peer.isAlive() && peer.getShortage() == null) {
+    if (peer != null && peer.isAlive() && peer.getResourcePressure() == null) {
       LOGGER.info("shard {}: adding a replica on node {}", shard, nodeId);
       leadership.changeMembership(raft.getMembership().withLearner(nodeId, peer.getIncarnation()));
     }

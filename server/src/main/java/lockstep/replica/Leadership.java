@@ -8,10 +8,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
 import lockstep.gateway.ClientScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.QueueLimits;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.ShardMessage;
 import lockstep.protocol.CommitReceipt;
@@ -349,8 +349,8 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
-  public Map<Integer, Shortage> getShortages() {
-    return context.getShortages();
+  public Map<Integer, ResourcePressure> getResourcePressures() {
+    return context.getResourcePressures();
   }
 
   @Override

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
 import lockstep.cluster.TransferBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
@@ -87,7 +87,7 @@ public interface ReplicaContext {
   boolean isShardReachable(int shard);
 
   /** Returns the shards that must not grow, each with the reason. */
-  Map<Integer, Shortage> getShortages();
+  Map<Integer, ResourcePressure> getResourcePressures();
 
   /** Returns how long the current message or task has kept the loop. */
   long measureInputNanos();

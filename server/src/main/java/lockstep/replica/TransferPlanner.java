@@ -72,7 +72,7 @@ final class TransferPlanner implements TransferHost {
       return Plan.ENTRIES_ONLY;
     }
     if (estimateBytesFrom(snapshotIndex + 1) > stateBytes / 2 + marginBytes
-        && context.getServices().directory().getShortage() == null
+        && context.getServices().directory().getResourcePressure() == null
         && outdatedIndexesByNode.computeIfAbsent(request.nodeId(), nodeId -> snapshotIndex)
             == snapshotIndex) {
       context.execute(host::startCheckpoint);

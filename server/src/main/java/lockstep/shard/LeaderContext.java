@@ -1,8 +1,8 @@
 package lockstep.shard;
 
 import java.util.Map;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 
@@ -58,9 +58,9 @@ public interface LeaderContext {
   boolean isShardReachable(int shard);
 
   /** Returns the shards that must not grow, each with the reason. Normally empty. */
-  Map<Integer, Shortage> getShortages();
+  Map<Integer, ResourcePressure> getResourcePressures();
 
-  /** Returns whether the shard has logged more than a shortage of disk allows. */
+  /** Returns whether the shard has logged more than disk pressure allows. */
   boolean isLogThrottled();
 
   MemoryBudget getMemory();

@@ -162,7 +162,9 @@ class InspectCommandTest {
       cluster
           .getAdmin()
           .awaitStatus(
-              "a shortage", Duration.ofSeconds(60), status -> status.findShortage(0) != null);
+              "a shortage",
+              Duration.ofSeconds(60),
+              status -> status.findResourcePressure(0) != null);
       assertThat(runCommand(cluster, "status").output()).startsWith("UNHEALTHY");
       runCommand(cluster, "status", "--wait-healthy-s", 1).assertFailure(1, "accepts writes");
     }

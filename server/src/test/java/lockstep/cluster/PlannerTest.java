@@ -56,13 +56,15 @@ class PlannerTest {
   }
 
   private void addNode(String zone) {
-    nodes.add(new NodeCondition(nodes.size(), zone, Health.HEALTHY, /* hasShortage= */ false));
+    nodes.add(
+        new NodeCondition(nodes.size(), zone, Health.HEALTHY, /* hasResourcePressure= */ false));
   }
 
   private void setHealth(int nodeId, Health health) {
     nodes.set(
         nodeId,
-        new NodeCondition(nodeId, nodes.get(nodeId).zone(), health, /* hasShortage= */ false));
+        new NodeCondition(
+            nodeId, nodes.get(nodeId).zone(), health, /* hasResourcePressure= */ false));
   }
 
   private void setMembership(int shard, Membership membership) {
@@ -226,7 +228,8 @@ class PlannerTest {
     }
     nodes.replaceAll(
         node ->
-            new NodeCondition(node.nodeId(), node.zone(), node.health(), /* hasShortage= */ true));
+            new NodeCondition(
+                node.nodeId(), node.zone(), node.health(), /* hasResourcePressure= */ true));
     addNode(zoneCount == 1 ? "zone-0" : "zone-3");
     runUntilSettled();
     for (NodeCondition node : nodes) {

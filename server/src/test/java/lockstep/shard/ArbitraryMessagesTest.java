@@ -15,9 +15,9 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lockstep.cluster.Shortage;
 import lockstep.evaluation.Evaluator;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -172,11 +172,12 @@ class ArbitraryMessagesTest {
         }
         case 24 -> client.connection.isCongested = random.nextInt(3) == 0;
         case 25 ->
-            fixture.shortages.compute(
+            fixture.pressures.compute(
                 shard,
                 (unused, shortage) ->
                     random.nextInt(4) == 0
-                        ? new Shortage(0, choose(List.of(Shortage.Resource.values())))
+                        ? new ResourcePressure(
+                            0, choose(List.of(ResourcePressure.Resource.values())))
                         : null);
         case 26 -> {
           client.sendMessage(generateValue(ClientMessage.ShardMessage.class, shard));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
@@ -69,8 +69,8 @@ class ChannelBackPressureTest {
     return sequence;
   }
 
-  private void startShortage(Shortage.Resource resource) {
-    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, resource));
+  private void startShortage(ResourcePressure.Resource resource) {
+    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource));
   }
 
   @ParameterizedTest
@@ -105,7 +105,7 @@ class ChannelBackPressureTest {
   @ParameterizedTest
   @CsvSource({"0,HEAP", "1,HEAP", "0,DISK", "1,DISK"})
   void shortageAdmitsOnlyTransactionThatFreesWhatItAdds(
-      int coordinatorShard, Shortage.Resource resource) {
+      int coordinatorShard, ResourcePressure.Resource resource) {
     TestClient client = fixture.connect(coordinatorShard);
     DeliveryId task = takeTask();
     startShortage(resource);
@@ -120,10 +120,11 @@ class ChannelBackPressureTest {
   @Test
   void criticalShortageEndsTheAllowanceOfAcknowledgements() {
     List<DeliveryId> held = List.of(takeTask(), takeTask());
-    startShortage(Shortage.Resource.HEAP);
+    startShortage(ResourcePressure.Resource.HEAP);
     assertThat(worker.getReturned(forwardTask(worker, held.get(0), tasks, 1, TASK_BYTES + 200)))
         .isEqualTo("committed");
-    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, Shortage.Resource.HEAP, true));
+    fixture.pressures.put(
+        CHANNEL_SHARD, new ResourcePressure(0, ResourcePressure.Resource.HEAP, true));
     assertThat(worker.getFailure(forwardTask(worker, held.get(1), tasks, 1, TASK_BYTES + 200)))
         .isEqualTo(FailureKind.LIMIT_EXCEEDED);
     assertThat(worker.getReturned(forwardTask(worker, held.get(1), tasks, 1, TASK_BYTES)))
@@ -132,7 +133,7 @@ class ChannelBackPressureTest {
 
   @ParameterizedTest
   @EnumSource
-  void shortageAdmitsPutsOnlyWhileTakerKeepsUp(Shortage.Resource resource) {
+  void shortageAdmitsPutsOnlyWhileTakerKeepsUp(ResourcePressure.Resource resource) {
     startShortage(resource);
     Operation put = new Operation.Put(results, new byte[100_000]);
     assertThat(worker.call(put).isRefusal()).isTrue();
@@ -144,10 +145,10 @@ class ChannelBackPressureTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Shortage.Resource.class)
-  void failedTaskGrowsByNoExceptionDuringAShortage(Shortage.Resource resource) {
+  @EnumSource(ResourcePressure.Resource.class)
+  void failedTaskGrowsByNoExceptionDuringAShortage(ResourcePressure.Resource resource) {
     DeliveryId task = takeTask();
-    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, resource));
+    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource));
     byte[] failure = new StoredFailure(tasks.toString(), 5, new byte[30_000]).encode();
     assertThat(worker.call(new Operation.DelayedNack(task, 0, failure))).isEqualTo(DONE);
     worker.demand(tasks, 1);
@@ -159,7 +160,8 @@ class ChannelBackPressureTest {
 
   @Test
   void criticalShortageOfHeapAdmitsNoLargePut() {
-    fixture.shortages.put(CHANNEL_SHARD, new Shortage(0, Shortage.Resource.HEAP, true));
+    fixture.pressures.put(
+        CHANNEL_SHARD, new ResourcePressure(0, ResourcePressure.Resource.HEAP, true));
     worker.demand(results, 10);
     assertThat(worker.call(new Operation.Put(results, new byte[100_000])).isRefusal()).isTrue();
     Operation put = new Operation.Put(results, new byte[3000]);

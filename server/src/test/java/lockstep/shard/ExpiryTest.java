@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -151,7 +151,7 @@ class ExpiryTest {
     ObjectName permanent = fixture.createName("permanent", 0);
     owner.append("v", permanent);
     createObject(name, 500);
-    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP));
     long refused = owner.transact(List.of(permanent), run -> run.setTtl(permanent, 1000));
     owner.transact(List.of(name), run -> run.setTtl(name, 1000));
     assertExpiresAfter(1000);

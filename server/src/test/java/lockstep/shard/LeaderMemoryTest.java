@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ChannelBuffer;
@@ -93,8 +93,8 @@ class LeaderMemoryTest {
   @ParameterizedTest
   @CsvSource({"HEAP, false", "HEAP, true", "DISK, true"})
   void resultsOfExitedClientsStayInThePoolDuringAShortage(
-      Shortage.Resource resource, boolean isCritical) {
-    fixture.shortages.put(0, new Shortage(1, resource, isCritical));
+      ResourcePressure.Resource resource, boolean isCritical) {
+    fixture.pressures.put(0, new ResourcePressure(1, resource, isCritical));
     for (int round = 0; round < 3; round++) {
       for (int index = 0; index < 12; index++) {
         TestClient client = fixture.connect(0);
@@ -110,7 +110,7 @@ class LeaderMemoryTest {
   @Test
   void exitedClientsBlockOnlyLargeResultsDuringAShortage() {
     fillPoolFromExitingClients();
-    fixture.shortages.put(0, new Shortage(1, Shortage.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(1, ResourcePressure.Resource.HEAP));
     fixture.advanceTime(Duration.ofSeconds(8));
 
     TestClient live = fixture.connect(0);
@@ -300,7 +300,7 @@ class LeaderMemoryTest {
     for (int size = 1; size <= 5; size++) {
       client.sendMessage(new ClientMessage.InstallBundle(0, new byte[size << 20]));
     }
-    fixture.shortages.put(0, new Shortage(0, Shortage.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP));
     fixture.advanceTime(Duration.ofSeconds(5));
     byte[] bundle = new byte[1 << 20];
     client.sendMessage(new ClientMessage.InstallBundle(0, bundle));

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.link.LinkCommand;
@@ -32,7 +32,7 @@ final class ShardFixture {
   final int shardCount;
   final ScriptedEvaluator evaluator = new ScriptedEvaluator();
   final StateMachineFactory factory;
-  final Map<Integer, Shortage> shortages = new HashMap<>();
+  final Map<Integer, ResourcePressure> pressures = new HashMap<>();
   final List<TestShard> shards = new ArrayList<>();
   final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
   final List<Envelope> sentMessages = new ArrayList<>();

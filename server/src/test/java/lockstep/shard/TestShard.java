@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
@@ -242,8 +242,8 @@ final class TestShard implements LeaderContext {
   }
 
   @Override
-  public Map<Integer, Shortage> getShortages() {
-    return fixture.shortages;
+  public Map<Integer, ResourcePressure> getResourcePressures() {
+    return fixture.pressures;
   }
 
   @Override

@@ -1,8 +1,8 @@
 package lockstep.simulation.cluster;
 
 import java.util.Map;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
@@ -114,8 +114,8 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
-  public Map<Integer, Shortage> getShortages() {
-    return delegate.getShortages();
+  public Map<Integer, ResourcePressure> getResourcePressures() {
+    return delegate.getResourcePressures();
   }
 
   @Override

@@ -336,7 +336,7 @@ class RebuildCapacityTest {
         .allSatisfy(
             node -> {
               assertThat(node.replicas().size()).isEqualTo(13);
-              assertThat(node.health().shortages()).isEmpty();
+              assertThat(node.health().pressures()).isEmpty();
             });
 
     for (int shard = 0; shard < SHARD_COUNT; shard++) {

@@ -20,7 +20,7 @@ import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.NodeCondition;
 import lockstep.cluster.ReplicaPlanner;
 import lockstep.cluster.Route;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
@@ -182,7 +182,7 @@ public record ClusterStatus(
 
   /** Returns whether no node is so short of disk or heap that its shards refuse writes. */
   public boolean acceptsWrites() {
-    return nodeStatuses.keySet().stream().allMatch(nodeId -> findShortage(nodeId) == null);
+    return nodeStatuses.keySet().stream().allMatch(nodeId -> findResourcePressure(nodeId) == null);
   }
 
   /** Returns whether no replica is moving or about to move. Requires {@link #isHealthy}. */
@@ -225,7 +225,7 @@ public record ClusterStatus(
             ? NodeCondition.Health.LEAVING
             : isNodeUp(node.nodeId()) ? NodeCondition.Health.HEALTHY : NodeCondition.Health.DOWN;
     return new NodeCondition(
-        node.nodeId(), node.zone(), health, findShortage(node.nodeId()) != null);
+        node.nodeId(), node.zone(), health, findResourcePressure(node.nodeId()) != null);
   }
 
   /** The planner reads only the members' order, their nodes, and whether they vote. */
@@ -354,10 +354,10 @@ public record ClusterStatus(
   }
 
   /** Returns what node {@code nodeId} says that it lacks, or null. */
-  public @Nullable Shortage findShortage(int nodeId) {
+  public @Nullable ResourcePressure findResourcePressure(int nodeId) {
     NodeStatus answer = nodeStatuses.get(nodeId);
     NodeHealth health = answer == null ? null : answer.health();
-    return health == null ? null : health.findShortage(nodeId);
+    return health == null ? null : health.findResourcePressure(nodeId);
   }
 
   /** Returns the shard that owns the atom, ref or channel {@code objectName}. */

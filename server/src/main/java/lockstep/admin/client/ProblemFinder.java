@@ -9,7 +9,7 @@ import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.client.ClusterStatus.Shard;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import org.jspecify.annotations.Nullable;
 
 /** Explains a {@link ClusterStatus} to an operator. */
@@ -177,7 +177,7 @@ final class ProblemFinder {
               "Node %d %s. %d of its shards have no working majority, and commit no writes."
                   .formatted(
                       nodeId,
-                      status.isNodeDegraded(nodeId) || status.findShortage(nodeId) == null
+                      status.isNodeDegraded(nodeId) || status.findResourcePressure(nodeId) == null
                           ? "is stopping, or its disk has stalled"
                           : "is short of disk, and has not caught up",
                       stalledShardCount),
@@ -188,13 +188,13 @@ final class ProblemFinder {
           "Node " + nodeId + " is stopping, or its disk has stalled.",
           "Stop no further server until it has recovered or been replaced.");
     }
-    Shortage shortage = status.findShortage(nodeId);
-    if (shortage != null) {
+    ResourcePressure pressure = status.findResourcePressure(nodeId);
+    if (pressure != null) {
       problems.add(
           new Problem(
               true,
               "Node %d is %s: its shards refuse writes that add data."
-                  .formatted(nodeId, shortage.describeResource()),
+                  .formatted(nodeId, pressure.describeResource()),
               "See \"Full disk or heap\" in docs/operations.md.",
               null));
     }

@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
-import lockstep.cluster.Shortage;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ShardStatistics;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,7 @@ public record StatusReport(
   private static Node createNode(NodeDescriptor node, ClusterStatus status) {
     NodeStatus answer = status.nodeStatuses().get(node.nodeId());
     Integer nodeId = node.nodeId();
-    Shortage shortage = status.findShortage(nodeId);
+    ResourcePressure pressure = status.findResourcePressure(nodeId);
     return new Node(
         nodeId,
         node.address().toString(),
@@ -79,7 +79,7 @@ public record StatusReport(
         answer != null || status.refusals().containsKey(nodeId),
         status.refusals().get(nodeId),
         node.state() == ClusterDescriptor.NodeState.DRAINING,
-        shortage == null ? null : shortage.resource().name().toLowerCase(Locale.ROOT),
+        pressure == null ? null : pressure.resource().name().toLowerCase(Locale.ROOT),
         status.findDivergedShards(nodeId),
         status.shards().stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
         status.shards().stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count(),

@@ -148,7 +148,7 @@ public final class BundleManager {
   }
 
   boolean hasShortage() {
-    return log.context.getShortages().containsKey(log.state.shard);
+    return log.context.getResourcePressures().containsKey(log.state.shard);
   }
 
   private boolean isMemoryLow() {

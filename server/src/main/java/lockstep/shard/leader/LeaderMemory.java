@@ -1,11 +1,11 @@
 package lockstep.shard.leader;
 
 import java.util.List;
-import lockstep.cluster.Shortage;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
 import lockstep.memory.MemoryPool;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -155,11 +155,11 @@ final class LeaderMemory {
    * Sets whether the client of {@code session} is absent. Its results then count only as state, so
    * that they delay no other client until it returns or expires, provided that the state has room.
    */
-  void setAbsent(LeaderSession session, boolean isAbsent, @Nullable Shortage shortage) {
+  void setAbsent(LeaderSession session, boolean isAbsent, @Nullable ResourcePressure shortage) {
     long absentBytes = isAbsent ? SessionTable.estimateBytes(session.session) : 0;
     long bytes = absentBytes;
     if (shortage != null
-        && (shortage.isCritical() || shortage.resource() == Shortage.Resource.HEAP)) {
+        && (shortage.isCritical() || shortage.resource() == ResourcePressure.Resource.HEAP)) {
       bytes = Math.min(bytes, session.exemptBytes);
     }
     absentResults.addBytes(absentBytes - bytes - session.absentPoolBytes);

@@ -1,6 +1,5 @@
 package lockstep.shard.leader;
 
-
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -193,7 +192,7 @@ final class SessionExpiry {
       log.memory.setAbsent(
           session,
           silenceNanos > Math.max(takerTimeoutNanos, MIN_SILENCE_NANOS),
-          log.context.getShortages().get(log.state.shard));
+          log.context.getResourcePressures().get(log.state.shard));
     }
   }
 

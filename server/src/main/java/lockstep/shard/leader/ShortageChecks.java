@@ -1,9 +1,9 @@
 package lockstep.shard.leader;
 
 import java.util.Map;
-import lockstep.cluster.Shortage;
 import lockstep.evaluation.Evaluation;
 import lockstep.memory.MemoryAccount;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -30,12 +30,12 @@ final class ShortageChecks {
   private ShortageChecks() {}
 
   static boolean isDiskShort(LeaderLog log) {
-    Shortage shortage = findShortage(log);
-    return shortage != null && shortage.resource() == Shortage.Resource.DISK;
+    ResourcePressure shortage = findShortage(log);
+    return shortage != null && shortage.resource() == ResourcePressure.Resource.DISK;
   }
 
-  private static @Nullable Shortage findShortage(LeaderLog log) {
-    Map<Integer, Shortage> shortages = log.context.getShortages();
+  private static @Nullable ResourcePressure findShortage(LeaderLog log) {
+    Map<Integer, ResourcePressure> shortages = log.context.getResourcePressures();
     return shortages.isEmpty() ? null : shortages.get(log.state.shard);
   }
 
@@ -44,7 +44,7 @@ final class ShortageChecks {
    * outcome.
    */
   static Result.@Nullable Failed findViolation(LeaderLog log, Operation operation) {
-    Shortage shortage = findShortage(log);
+    ResourcePressure shortage = findShortage(log);
     if (shortage == null) {
       return null;
     }
@@ -53,12 +53,12 @@ final class ShortageChecks {
             || operation instanceof Operation.Offer
             || operation instanceof Operation.Reserve
             || (operation instanceof Operation.Watch
-                && shortage.resource() == Shortage.Resource.HEAP)
+                && shortage.resource() == ResourcePressure.Resource.HEAP)
             || (operation instanceof Operation.CreateChannel create
                 && log.state.channels.findChannel(create.channel()) == null);
     // Otherwise the allowances of many channels would add up to more than the heap.
     int maxChannelBytes =
-        shortage.isCritical() && shortage.resource() == Shortage.Resource.HEAP
+        shortage.isCritical() && shortage.resource() == ResourcePressure.Resource.HEAP
             ? MemoryAccount.GRANULE_BYTES - operation.getPayloadBytes()
             : DRAINING_CHANNEL_BYTES;
     boolean isExempt =
@@ -75,7 +75,7 @@ final class ShortageChecks {
       LeaderLog log, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.DelayedNack nack
         && nack.failure() != null
-        && log.context.getShortages().containsKey(log.state.shard)) {
+        && log.context.getResourcePressures().containsKey(log.state.shard)) {
       return new Operation.DelayedNack(
           nack.delivery(), nack.delayMillis(), StoredFailure.abbreviateFailure(nack.failure()));
     }
@@ -99,7 +99,7 @@ final class ShortageChecks {
   /** Returns why {@code completed} may not commit now, or null. */
   static Result.@Nullable Failed findViolation(
       LeaderLog log, Evaluation.Completed completed, TransactionView view) {
-    Map<Integer, Shortage> shortages = log.context.getShortages();
+    Map<Integer, ResourcePressure> shortages = log.context.getResourcePressures();
     Result.Failed resultRefusal = log.memory.findResultRefusal(completed.result().length);
     if (shortages.isEmpty() || resultRefusal != null) {
       return resultRefusal;
@@ -117,11 +117,11 @@ final class ShortageChecks {
         allowanceBytes += BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
       }
     }
-    Shortage cause = null;
+    ResourcePressure cause = null;
     int causeShard = 0;
     for (Evaluation.Put put : completed.puts()) {
       int shard = put.channel().getShard(log.state.shardCount);
-      Shortage shortage = shortages.get(shard);
+      ResourcePressure shortage = shortages.get(shard);
       if (shortage != null) {
         growthBytes += BYTES_PER_VALUE + put.value().length;
         allowanceBytes -= BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
@@ -132,7 +132,7 @@ final class ShortageChecks {
     }
     for (Evaluation.Write write : completed.writes()) {
       int shard = write.name().getShard(log.state.shardCount);
-      Shortage shortage = shortages.get(shard);
+      ResourcePressure shortage = shortages.get(shard);
       if (shortage != null) {
         growthBytes +=
             countBytes(write.name(), write.object())
@@ -143,7 +143,7 @@ final class ShortageChecks {
           allowanceBytes += ShardStatistics.OBJECT_OVERHEAD_BYTES;
         }
         if (write.object() != null
-            && (cause == null || cause.resource() != Shortage.Resource.DISK)) {
+            && (cause == null || cause.resource() != ResourcePressure.Resource.DISK)) {
           cause = shortage;
           causeShard = shard;
         }
@@ -152,7 +152,8 @@ final class ShortageChecks {
     growthBytes += isCritical ? allowanceBytes : 0;
     // A value of the same size takes no more heap, but it does lengthen the log on disk.
     return cause != null
-            && (growthBytes > 0 || (growthBytes == 0 && cause.resource() == Shortage.Resource.DISK))
+            && (growthBytes > 0
+                || (growthBytes == 0 && cause.resource() == ResourcePressure.Resource.DISK))
         ? createFailure(cause, causeShard)
         : null;
   }
@@ -169,7 +170,7 @@ final class ShortageChecks {
     return object == null ? 0 : name.getBytes().length + (long) object.countBytes();
   }
 
-  private static Result.Failed createFailure(Shortage shortage, int shard) {
+  private static Result.Failed createFailure(ResourcePressure shortage, int shard) {
     return new Result.Failed(
         FailureKind.LIMIT_EXCEEDED,
         "node "
