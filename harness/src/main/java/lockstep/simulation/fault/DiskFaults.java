@@ -172,16 +172,16 @@ final class DiskFaults {
   void rollBackRestart() {
     RollbackRoles roles = drawRollbackRoles();
     SimulatedServer target = roles.target();
-    excludeServers(
-        scheduler.drawElement(List.of(List.of(), roles.holders(), roles.laggingServers())),
-        observationDuration + MILLISECOND);
+    List<SimulatedServer> absentAtStop = scheduler.drawElement(List.of(List.of(), roles.holders(), roles.laggingServers()));
+    excludeServers(absentAtStop, observationDuration + MILLISECOND);
     scheduler.runFor(observationDuration);
     int imageMachineIndex = target.getMachineIndex();
     String stopKind = context.stopServerAtRandom(target);
     SimulatedDisk.Image image = target.getDisk().captureImage();
     long startDuration = observationDuration + getProofDuration();
     context.recordServerFault(startDuration, stopKind, target, context.moveServerAtRandom(target));
-    boolean isStartMissed = scheduler.drawBoolean(0.5);
+    // The target cannot write if the start is missed by a peer that it needs for its proof.
+    boolean isStartMissed = scheduler.drawBoolean(absentAtStop.isEmpty() ? 0.5 : absentAtStop.equals(roles.laggingServers()) ? 0.9 : 0.1);
     long lagDuration =
         observationDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
     if (isStartMissed) {

@@ -65,7 +65,7 @@ final class FaultContext {
 
   /** Ends the process of {@code server} by a crash, a power loss or a clean stop; returns which. */
   String stopServerAtRandom(SimulatedServer server) {
-    int choice = scheduler.getRandom().nextInt(4);
+    int choice = scheduler.getRandom().nextInt(5);
     if (choice < 2) {
       server.startOutage(/* isPowerLoss= */ choice == 1);
       return choice == 1 ? "power loss" : "crash";
@@ -77,7 +77,7 @@ final class FaultContext {
   /** Moves a stopped server to any of its machines, which may reboot; returns a description. */
   String moveServerAtRandom(SimulatedServer server) {
     server.moveToMachine(scheduler.getRandom().nextInt(SimulatedServer.MACHINE_COUNT));
-    boolean isRebooted = scheduler.drawBoolean(0.3);
+    boolean isRebooted = scheduler.drawBoolean(0.6);
     if (isRebooted) {
       server.rebootMachine();
     }
