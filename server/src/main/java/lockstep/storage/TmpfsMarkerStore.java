@@ -1,5 +1,6 @@
 package lockstep.storage;
 
+import java.nio.file.InvalidPathException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
@@ -233,9 +234,14 @@ public final class TmpfsMarkerStore implements MarkerStore, Closeable {
 
   private static boolean isOrphan(Path marker) throws IOException {
     MarkerFile file = readFile(marker);
-    return file == null
+    try {
+      return file == null
         || marker.toString().endsWith(FileNames.TEMPORARY_SUFFIX)
         || Files.notExists(Path.of(file.body().dataDirectory()));
+    } catch (InvalidPathException unmappable) {
+      // Its server runs with another locale.
+      return false;
+    }
   }
 
   private static @Nullable MarkerFile readFile(Path marker) throws IOException {
