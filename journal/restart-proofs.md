@@ -47,6 +47,8 @@ Two rules are argued, and not in the model:
 
 - One marker per data directory, and one id per node, seemed enough. A start without the volume then erased the proof of the real
   directory, and `RebuildTest` failed. Both are now kept per incarnation.
+- Every disk behind its marker seemed damaged. In one simulator seed a disk was rolled back, repaired on a second host, and returned to
+  the first, whose marker quarantined it while a peer was down. The marker now has its writer's boot ids, and quarantines only a disk whose last boot is among them.
 - A run that has no replica of a shard seemed verified for it. A rollback can remove the replica, so only a first boot lists such shards.
 - `lockstep adopt` puts old copies at the same path on purpose. The marker would quarantine them, so it leaves a file that voids the marker.
 

@@ -127,6 +127,11 @@ public final class NodeStorage implements Closeable {
     return metadata.getLastBoot().id();
   }
 
+  /** Returns the ids of the last boots of this incarnation, which end with the current one. */
+  List<Long> listBootIds() {
+    return metadata.boots().stream().map(NodeMetadata.Boot::id).toList();
+  }
+
   /**
    * Returns whether a record of this incarnation at the given boot and synced position proves that
    * the directory has been rolled back.

@@ -18,11 +18,12 @@ public final class ProofStore {
   private static final Codec<Marker> MARKER_CODEC = Codec.of(Marker.class);
 
   /** The boot that wrote a marker or a token. */
-  record Writer(long incarnation, long bootCounter, long bootId) {}
+  record Writer(long bootCounter, long bootId) {}
 
   record PeerHost(int nodeId, long incarnation, long hostId) {}
 
-  record Marker(Writer writer, RestartProof proof, List<PeerHost> peerHosts) {}
+  /** {@code bootIds} is the history of the disk that the writer ran on. */
+  record Marker(Writer writer, List<Long> bootIds, RestartProof proof, List<PeerHost> peerHosts) {}
 
   record StopToken(
       Writer writer,
@@ -50,7 +51,7 @@ public final class ProofStore {
     this.storage = storage;
     this.markers = markers;
     tokenFile = new AtomicFile<>(disk, FileNames.STOP_TOKEN, Codec.of(StopToken.class));
-    writer = new Writer(storage.getIncarnation(), storage.getBootCounter(), storage.getBootId());
+    writer = new Writer(storage.getBootCounter(), storage.getBootId());
     initialHostId = random.nextLong(1, Long.MAX_VALUE);
     nextHostId = random.nextLong(1, Long.MAX_VALUE);
     proof = new RestartProof(initialHostId, initialHostId, List.of(), List.of(), 0);
@@ -80,20 +81,31 @@ public final class ProofStore {
   }
 
   private void loadProof(MarkerStore.@Nullable Content content) throws IOException {
+    List<Long> bootIds = storage.listBootIds();
+    if (bootIds.size() == 1) {
+      return;
+    }
+    long previousBootId = bootIds.get(bootIds.size() - 2);
     if (content != null) {
       Marker marker = MARKER_CODEC.decode(content.state());
-      if (checkHistory("host marker", marker.writer(), content.syncedPosition())) {
+      boolean isCurrent = !isBehind(marker.writer(), content.syncedPosition());
+      // A disk that has run elsewhere since its rollback may have been repaired there.
+      if (!isCurrent && marker.bootIds().contains(previousBootId)) {
+        throw createRollbackException("host marker", marker.writer(), content.syncedPosition());
+      }
+      if (isCurrent && bootIds.contains(marker.writer().bootId())) {
         proof = marker.proof();
-        if (isPreviousBoot(marker.writer())) {
+        if (marker.writer().bootId() == previousBootId) {
           peerHosts.addAll(marker.peerHosts());
           return;
         }
       }
     }
     StopToken token = readToken();
-    if (token != null
-        && checkHistory("stop token", token.writer(), token.syncedPosition())
-        && isPreviousBoot(token.writer())) {
+    if (token != null && token.writer().bootId() == previousBootId) {
+      if (isBehind(token.writer(), token.syncedPosition())) {
+        throw createRollbackException("stop token", token.writer(), token.syncedPosition());
+      }
       // Each copy of the token proposes another id, so only one can replace it at every holder.
       proof =
           new RestartProof(
@@ -114,22 +126,15 @@ public final class ProofStore {
     }
   }
 
-  /** Returns whether the disk is known to continue {@code earlier}, and throws if it is behind. */
-  private boolean checkHistory(String source, Writer earlier, long syncedPosition)
-      throws DamagedStorageException {
-    if (earlier.incarnation() != writer.incarnation()) {
-      return false;
-    }
-    if (storage.isBehind(earlier.bootCounter(), earlier.bootId(), syncedPosition)) {
-      throw new DamagedStorageException(
-          "its %s has boot %d and log position %d, which it no longer has"
-              .formatted(source, earlier.bootCounter(), syncedPosition));
-    }
-    return writer.bootCounter() - earlier.bootCounter() < NodeMetadata.MAX_BOOT_COUNT;
+  private boolean isBehind(Writer earlier, long syncedPosition) {
+    return storage.isBehind(earlier.bootCounter(), earlier.bootId(), syncedPosition);
   }
 
-  private boolean isPreviousBoot(Writer earlier) {
-    return earlier.bootCounter() == writer.bootCounter() - 1;
+  private static DamagedStorageException createRollbackException(
+      String source, Writer earlier, long syncedPosition) {
+    return new DamagedStorageException(
+        "its %s has boot %d and log position %d, which it no longer has"
+            .formatted(source, earlier.bootCounter(), syncedPosition));
   }
 
   /** Thread-safe. */
@@ -191,6 +196,6 @@ public final class ProofStore {
 
   private void writeMarker() throws IOException {
 
-    markers.write(MARKER_CODEC.encode(new Marker(writer, proof, peerHosts)));
+    markers.write(MARKER_CODEC.encode(new Marker(writer, storage.listBootIds(), proof, peerHosts)));
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.storage;
 
-import java.nio.file.InvalidPathException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
@@ -11,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -236,8 +236,8 @@ public final class TmpfsMarkerStore implements MarkerStore, Closeable {
     MarkerFile file = readFile(marker);
     try {
       return file == null
-        || marker.toString().endsWith(FileNames.TEMPORARY_SUFFIX)
-        || Files.notExists(Path.of(file.body().dataDirectory()));
+          || marker.toString().endsWith(FileNames.TEMPORARY_SUFFIX)
+          || Files.notExists(Path.of(file.body().dataDirectory()));
     } catch (InvalidPathException unmappable) {
       // Its server runs with another locale.
       return false;

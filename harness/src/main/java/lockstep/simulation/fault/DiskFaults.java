@@ -172,7 +172,8 @@ final class DiskFaults {
   void rollBackRestart() {
     RollbackRoles roles = drawRollbackRoles();
     SimulatedServer target = roles.target();
-    List<SimulatedServer> absentAtStop = scheduler.drawElement(List.of(List.of(), roles.holders(), roles.laggingServers()));
+    List<SimulatedServer> absentAtStop =
+        scheduler.drawElement(List.of(List.of(), roles.holders(), roles.laggingServers()));
     excludeServers(absentAtStop, observationDuration + MILLISECOND);
     scheduler.runFor(observationDuration);
     int imageMachineIndex = target.getMachineIndex();
@@ -181,7 +182,9 @@ final class DiskFaults {
     long startDuration = observationDuration + getProofDuration();
     context.recordServerFault(startDuration, stopKind, target, context.moveServerAtRandom(target));
     // The target cannot write if the start is missed by a peer that it needs for its proof.
-    boolean isStartMissed = scheduler.drawBoolean(absentAtStop.isEmpty() ? 0.5 : absentAtStop.equals(roles.laggingServers()) ? 0.9 : 0.1);
+    boolean isStartMissed =
+        scheduler.drawBoolean(
+            absentAtStop.isEmpty() ? 0.5 : absentAtStop.equals(roles.laggingServers()) ? 0.9 : 0.1);
     long lagDuration =
         observationDuration + scheduler.drawLogUniform(100 * MILLISECOND, 2 * SECOND);
     if (isStartMissed) {
@@ -189,12 +192,32 @@ final class DiskFaults {
     }
     target.endOutage();
     scheduler.runFor(startDuration);
-    if (!isStartMissed) {
+    if (!isStartMissed && scheduler.drawBoolean(0.6)) {
+      restartUnobserved(roles, startDuration, lagDuration + MILLISECOND);
+    } else if (!isStartMissed) {
       excludeServers(roles.laggingServers(), lagDuration + MILLISECOND);
     }
     context.scheduleBursts(lagDuration);
     scheduler.runFor(lagDuration);
     rollBackWithoutHolders(roles, image, imageMachineIndex);
+  }
+
+  /**
+   * Restarts the lagging servers while the target is cut off, and then cuts them off. They end up
+   * verified, and with the target's host id but none of its positions.
+   */
+  private void restartUnobserved(RollbackRoles roles, long startDuration, long lagDuration) {
+    networkFaults.isolateServer(roles.target(), startDuration + MILLISECOND);
+    for (SimulatedServer server : roles.laggingServers()) {
+      context.recordServerFault(startDuration, "crash", server);
+      server.startOutage(/* isPowerLoss= */ false);
+      server.endOutage();
+    }
+    scheduler.runFor(startDuration);
+    roles
+        .laggingServers()
+        .forEach(server -> networkFaults.isolateServer(server, observationDuration + lagDuration));
+    scheduler.runFor(observationDuration);
   }
 
   /** Returns the time for which a replica that has a proof still waits for absent peers. */

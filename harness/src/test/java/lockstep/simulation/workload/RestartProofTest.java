@@ -380,6 +380,51 @@ class RestartProofTest {
     assertWritesSurvive(write.getNow(0L));
   }
 
+  @Test
+  void secondCopyOfAStopTokenIsRefusedByItsOnlyHolder() {
+    stopHolder();
+    restarted.startCleanOutage();
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    restarted.rebootMachine();
+    restarted.endOutage();
+    holder.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    // The observer forgets the positions of that run, and is verified without meeting it again.
+    Runnable reconnectRestarted = nodes.separate(restarted.getHost(), List.of(holder, observer));
+    observer.startOutage(false);
+    observer.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    Runnable reconnectObserver = nodes.separate(observer.getHost(), List.of(holder, restarted));
+    reconnectRestarted.run();
+    nodes.writeIncrements(0, 20);
+    rollBack(image, /* isPowerLoss= */ true);
+    reconnectObserver.run();
+
+    assertWritesSurvive(20);
+  }
+
+  @Test
+  void repairedDiskIsKeptOnTheMachineOfTheRunThatItLost() {
+    restarted.startOutage(false);
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    restarted.endOutage();
+    nodes.writeIncrements(0, 20);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    servers.forEach(server -> server.startOutage(false));
+    restarted.getDisk().restoreImage(image, /* isInPlace= */ true);
+    restarted.moveToMachine(1);
+    servers.forEach(SimulatedServer::endOutage);
+    nodes.awaitHealthy();
+    long incarnation = restarted.getIncarnation();
+    stopHolder();
+    restarted.startCleanOutage();
+    restarted.moveToMachine(0);
+    restarted.endOutage();
+
+    assertResumes(21);
+    assertThat(nodes.getStatus(restarted).incarnation()).isEqualTo(incarnation);
+  }
+
   /** Both of them could be rolled back, which five replicas must tolerate. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
