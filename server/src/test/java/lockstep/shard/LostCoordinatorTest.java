@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
@@ -42,25 +43,16 @@ class LostCoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a key of a healthy shard waits for the lost coordinator of a transaction in flight",
-      withExceptions = AssertionError.class)
-  void keyOfHealthyShardStaysReadable() {
+  void readOfAGrantedKeyWaitsForTheCoordinator() {
     long readId = client.read(key);
-    fixture.advanceTime(Duration.ofSeconds(30));
-    assertThat(client.readValues).containsKey(readId);
+    assertWaitsForCoordinator(() -> client.readValues.containsKey(readId));
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "transactions that put on a channel wait for a lost coordinator that may have put on it",
-      withExceptions = AssertionError.class)
-  void laterTransactionPutsOnChannelOfHealthyShard() {
+  void laterTransactionThatPutsWaitsForTheCoordinator() {
     long sequence =
         client.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "b"));
-    fixture.advanceTime(Duration.ofSeconds(30));
-    assertThat(client.results).containsKey(sequence);
+    assertWaitsForCoordinator(() -> client.results.containsKey(sequence));
   }
 
   /** Returns the client of a transaction that writes a free key of {@code shard}, and puts. */
@@ -120,31 +112,30 @@ class LostCoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction with a key and a put waits for a lost coordinator that may have put",
-      withExceptions = AssertionError.class)
-  void laterTransactionWithAKeyPutsOnChannelOfHealthyShard() {
+  void laterTransactionWithAKeyAndAPutWaitsForTheCoordinator() {
     fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(writeAndPut(1, false, List.of(channel)).unanswered).isEmpty();
+    assertWaitsForCoordinator(writeAndPut(1, false, List.of(channel)).unanswered::isEmpty);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "close! waits for a lost coordinator that may have put on the channel",
-      withExceptions = AssertionError.class)
-  void channelOfHealthyShardCloses() {
+  void closeWaitsForTheCoordinator() {
     client.send(new Operation.CloseChannel(channel));
-    fixture.advanceTime(Duration.ofSeconds(30));
-    assertThat(client.unanswered).isEmpty();
+    assertWaitsForCoordinator(client.unanswered::isEmpty);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the room that a lost coordinator reserved stays unavailable to puts",
-      withExceptions = AssertionError.class)
-  void putsUseTheWholeBuffer() {
+  void onlyThePutThatNeedsTheReservedRoomWaits() {
     IntStream.range(0, 10).forEach(index -> client.put(channel, "p"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(client.unanswered).hasSize(1);
+  }
+
+  /** The healthy shard cannot know whether the lost coordinator has committed. */
+  private void assertWaitsForCoordinator(BooleanSupplier isAnswered) {
     fixture.advanceTime(Duration.ofSeconds(30));
-    assertThat(client.unanswered).isEmpty();
+    assertThat(isAnswered.getAsBoolean()).as("answered during the outage").isFalse();
+    fixture.shards.get(0).isDown = false;
+    fixture.advanceTime(Duration.ofSeconds(5));
+    assertThat(isAnswered.getAsBoolean()).as("answered after the outage").isTrue();
   }
 }
