@@ -68,6 +68,11 @@ public final class ObjectName implements Comparable<ObjectName> {
     return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
   }
 
+  /** Returns the hash of the tag, or of the whole name if it has none. */
+  int getShardHash() {
+    return shardHash;
+  }
+
   /** Returns whether a tag selects the shard, which all longer names with this start share. */
   public boolean hasTag() {
     int tagStart = findByte('{', 0) + 1;

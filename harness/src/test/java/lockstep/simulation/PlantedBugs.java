@@ -168,12 +168,12 @@ final class PlantedBugs {
             "} else { gateway.sendResult(state, sequence, NOT_APPLIED); } return true;"),
         new PlantedBug(
             "a read ignores a key that is granted to a coordinator",
-            "shard.leader.ReadResponder",
-            "if (releaseWaiters.isGranted(single.name())) {",
+            "shard.leader.object.ReadResponder",
+            "if (grantedKeys.isGranted(single.name())) {",
             "if (false) {"),
         new PlantedBug(
             "a scan ignores keys that are granted to a coordinator",
-            "shard.leader.ReadResponder",
+            "shard.leader.object.ReadResponder",
             "if (heldName != null) {",
             "if (false) {"),
         new PlantedBug(
@@ -183,7 +183,7 @@ final class PlantedBugs {
             "if ((hashes[slot] & mask) == bucket && slot == bucket) {"),
         new PlantedBug(
             "an object expires while it is granted to a coordinator",
-            "shard.leader.ExpiryTimer",
+            "shard.leader.object.ExpiryTimer",
             "if (scheduler.isAvailable(name, null)) {",
             "if (true) {"),
         new PlantedBug(
@@ -198,12 +198,12 @@ final class PlantedBugs {
             ""),
         new PlantedBug(
             "a read waits for only one of the attempts that share a key",
-            "shard.leader.ReleaseWaiters",
+            "shard.leader.ordering.GrantedKeys",
             "scheduler.isHeldSince(key, waiter.holdCount)",
             "false"),
         new PlantedBug(
             "an attempt ignores the writes of others that share its keys",
-            "shard.leader.RemoteObjects",
+            "shard.leader.transaction.coordinator.RemoteObjects",
             "if (receivedCount >= commandCount) {",
             "if (true) {"),
         new PlantedBug(
@@ -213,12 +213,12 @@ final class PlantedBugs {
             ""),
         new PlantedBug(
             "a participant accepts a rank below that of a holder",
-            "shard.leader.ParticipantLeader",
+            "shard.leader.transaction.participant.ParticipantLeader",
             "Math.max(lowestRank, proposal.rank())",
             "proposal.rank()"),
         new PlantedBug(
             "a coordinator accepts the grant of an earlier step",
-            "shard.leader.CoordinatorLeader",
+            "shard.leader.transaction.coordinator.CoordinatorLeader",
             "|| part.step != granted.step()",
             ""),
         new PlantedBug(
@@ -233,7 +233,7 @@ final class PlantedBugs {
             "new LinkCommand.Commit(apply, position + 1)"),
         new PlantedBug(
             "a position ignores the lower bounds of the participants",
-            "shard.leader.CoordinatorLeader",
+            "shard.leader.transaction.coordinator.CoordinatorLeader",
             "attempt.findLowestPosition()",
             "attempt.getRank()"),
         new PlantedBug(
@@ -243,20 +243,20 @@ final class PlantedBugs {
             "pollLastEntry()"),
         new PlantedBug(
             "a conflict aborts the attempt",
-            "shard.leader.CoordinatorLeader",
+            "shard.leader.transaction.coordinator.CoordinatorLeader",
             "sequencer.handleVote(attempt, vote.rank());",
             "abortAttempt(attempt, null);",
             true),
         new PlantedBug(
             "shard 0 coordinates the transactions of all busy keys",
-            "shard.leader.CoordinatorSelector",
+            "shard.leader.ordering.CoordinatorSelector",
             "return match.coordinator();",
             "return 0;",
             true),
         new PlantedBug(
             "a transaction acknowledges a revoked delivery",
-            "shard.leader.TransactionView",
-            "!state.channels.isDeliveryValid(delivery)",
+            "shard.leader.transaction.coordinator.TransactionView",
+            "!channelTable.isDeliveryValid(delivery)",
             "false"),
         new PlantedBug(
             "a result is revealed before the transaction's puts are applied",
@@ -296,7 +296,7 @@ final class PlantedBugs {
             };"""),
         new PlantedBug(
             "a new leader grants takers no timeout",
-            "shard.leader.SessionExpiry",
+            "shard.leader.session.SessionExpiry",
             "long silenceNanos = measureSilence(session); if (silenceNanos <=",
             "long silenceNanos = session.client == null ? Long.MAX_VALUE : measureSilence(session); if (silenceNanos <="),
         new PlantedBug(

@@ -12,7 +12,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage;
-import lockstep.shard.leader.BundleManager;
+import lockstep.shard.leader.object.BundleManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

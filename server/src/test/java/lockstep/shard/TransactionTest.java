@@ -11,7 +11,7 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
-import lockstep.shard.leader.ReadResponder;
+import lockstep.shard.leader.object.ReadResponder;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.ObjectWrite;

@@ -4,81 +4,177 @@ import java.util.List;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ClientMessage;
-import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
-import lockstep.shard.channel.Channel;
-import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.inspection.KeySampler;
 import lockstep.shard.inspection.ShardInspector;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.leader.channel.ChannelChanges;
+import lockstep.shard.leader.channel.ChannelOperations;
+import lockstep.shard.leader.channel.DelayTimer;
+import lockstep.shard.leader.channel.ProbeResponder;
+import lockstep.shard.leader.link.LinkRoundTrips;
+import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.object.BundleManager;
+import lockstep.shard.leader.object.ExpiryTimer;
+import lockstep.shard.leader.object.ReadResponder;
+import lockstep.shard.leader.ordering.CoordinatorSelector;
+import lockstep.shard.leader.ordering.GrantedKeys;
+import lockstep.shard.leader.session.LeaderSession;
+import lockstep.shard.leader.session.SessionExpiry;
+import lockstep.shard.leader.session.SessionGateway;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.transaction.coordinator.CallRunner;
+import lockstep.shard.leader.transaction.coordinator.CoordinatorLeader;
+import lockstep.shard.leader.transaction.coordinator.RemoteObjects;
+import lockstep.shard.leader.transaction.coordinator.Sequencer;
+import lockstep.shard.leader.transaction.coordinator.WithheldResults;
+import lockstep.shard.leader.transaction.origin.OriginLeader;
+import lockstep.shard.leader.transaction.participant.ClaimReader;
+import lockstep.shard.leader.transaction.participant.ParticipantLeader;
+import lockstep.shard.leader.watch.WatchOperations;
+import lockstep.shard.leader.watch.WatchStreams;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.FormatVersion;
 
-/** Routes the inputs of one term to the components that handle them. */
+/** Creates the parts of a leader, each with the tables that it reads, and routes inputs to them. */
 public final class LeaderDispatcher implements ShardLeader {
-  private final LeaderLog log;
+  private final ShardState state;
+  private final Term term;
+  private final KeySampler keySampler;
+  private final LinkTransport transport;
+  private final LinkRoundTrips roundTrips;
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
+  private final RankClock clock;
+  private final GrantedKeys grantedKeys;
+  private final CoordinatorSelector selector;
+  private final WatchStreams watches;
   private final DelayTimer delayTimer;
-  private final ExpiryTimer expiryTimer;
+  private final ChannelChanges channelChanges;
+  private final ProbeResponder probeResponder;
   private final BundleManager bundles;
   private final ReadResponder reads;
-
-  private final WatchStreams watches;
-  private final TransactionLeader transactions;
+  private final ExpiryTimer expiryTimer;
+  private final RemoteObjects remoteObjects;
+  private final WithheldResults withheldResults;
+  private final Sequencer sequencer;
+  private final CoordinatorLeader coordinator;
+  private final OriginLeader origin;
+  private final ParticipantLeader participant;
   private final RequestAdmission admission;
-  private final OriginHintSender originHints;
+
   private boolean isStarted;
 
   public LeaderDispatcher(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
-    log = new LeaderLog(state, context);
-    gateway = new SessionGateway(log);
-    originHints = new OriginHintSender(log, gateway);
-    expiry = new SessionExpiry(log, gateway, options);
-    delayTimer = new DelayTimer(log, options.maxBatchSize());
-    bundles = new BundleManager(log, evaluator);
-    transactions = new TransactionLeader(log, gateway, bundles, evaluator);
+    this.state = state;
+    term = new Term(state, context);
+    keySampler = new KeySampler(context::nanoTime);
+    transport = new LinkTransport(term, state.links);
+    roundTrips = new LinkRoundTrips(term);
+    gateway = new SessionGateway(term, state.sessions, state.channels);
+    expiry = new SessionExpiry(term, state.channels, options, gateway);
+
+    clock = new RankClock(state.shard, state.claims.getHighestPosition(), context.nanoTime());
+    KeyScheduler scheduler = new KeyScheduler(term::scheduleTask);
+    grantedKeys = new GrantedKeys(term, scheduler);
+    selector = new CoordinatorSelector(term, state.claims, clock);
+
+    watches = new WatchStreams(term, state.sessions, state.objects, state.watches, gateway);
+    WatchOperations watchOperations =
+        new WatchOperations(term, state.objects, state.watches, gateway, grantedKeys, watches);
+    delayTimer = new DelayTimer(term, state.channels, options);
+    channelChanges = new ChannelChanges(term, state.channels, state.claims, state.heldPuts);
+    probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
+    ChannelOperations channelOperations =
+        new ChannelOperations(
+            term,
+            state.channels,
+            state.claims,
+            gateway,
+            grantedKeys,
+            delayTimer,
+            channelChanges,
+            probeResponder);
+    bundles = new BundleManager(term, state.bundles, evaluator);
+    reads = new ReadResponder(term, state.objects, scheduler, grantedKeys, watches);
     expiryTimer =
         new ExpiryTimer(
-            log,
+            term,
+            state.objects,
+            state.channels,
+            options,
+            clock,
+            scheduler,
             delayTimer,
-            transactions.scheduler,
-            transactions.channelChanges,
-            transactions.clock,
-            options.maxBatchSize());
+            channelChanges);
 
-    watches = new WatchStreams(log, gateway);
-    reads = new ReadResponder(log, transactions.scheduler, transactions.releaseWaiters, watches);
+    remoteObjects = new RemoteObjects(transport, term.memory.grantedValues);
+    withheldResults =
+        new WithheldResults(term, state.heldPuts, state.coordinator, roundTrips, gateway);
+    sequencer = new Sequencer(term, transport, roundTrips, clock, scheduler, remoteObjects);
+    CallRunner runner =
+        new CallRunner(
+            term,
+            state.objects,
+            state.channels,
+            state.claims,
+            evaluator,
+            keySampler,
+            scheduler,
+            remoteObjects,
+            withheldResults);
+    coordinator =
+        new CoordinatorLeader(
+            term, scheduler, grantedKeys, selector, bundles, withheldResults, sequencer, runner);
+    origin =
+        new OriginLeader(
+            term, roundTrips, gateway, selector, probeResponder, bundles, runner, coordinator);
+    ClaimReader claimReader = new ClaimReader(term, state.objects, state.channels, state.claims);
+    participant =
+        new ParticipantLeader(
+            term,
+            state.claims,
+            state.heldPuts,
+            state.participant,
+            transport,
+            roundTrips,
+            gateway,
+            clock,
+            scheduler,
+            grantedKeys,
+            selector,
+            channelChanges,
+            bundles,
+            origin,
+            claimReader);
+    OperationChecks checks = new OperationChecks(term, state.watches, state.channels);
     admission =
         new RequestAdmission(
-            log,
-            gateway,
-            bundles,
-            transactions.releaseWaiters,
-            transactions.channelChanges,
-            transactions.probeResponder,
-            watches,
-            transactions.origin,
-            delayTimer);
+            term, gateway, watches, watchOperations, channelOperations, bundles, origin, checks);
 
     state.sessions.setListener(gateway::sendResult);
     state.watches.setListener(watches);
-    state.channels.setListener(
-        new ChannelEvents(gateway, transactions.probeResponder, delayTimer, state.shard));
-    log.executeInput(this::startTerm);
+    state.channels.setListener(channelOperations);
+    state.links.setListener(transport);
+    state.heldPuts.setListener(withheldResults);
+    scheduler.setListener(grantedKeys);
+    probeResponder.setLocalOrigin(origin);
+    term.executeInput(this::startTerm);
   }
 
   /** Marks where the current format starts in the log. It must precede the first input. */
   public void logFormatVersion() {
-    log.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
+    term.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
   }
 
   /** Takes over what the previous term left. It precedes the first input of any kind. */
@@ -86,45 +182,104 @@ public final class LeaderDispatcher implements ShardLeader {
     if (!isStarted) {
       isStarted = true;
 
-      transactions.start();
+      transport.start();
+      probeResponder.resetTurnCounts();
+      participant.start();
+      withheldResults.start();
     }
   }
 
   @Override
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     startTerm();
-    log.keySampler.observeMessage(message);
+    keySampler.observeMessage(message);
     if (message instanceof ClientMessage.Query read) {
       reads.handleRead(client, read);
     } else if (message instanceof ClientMessage.Attach attach) {
       LeaderSession session = gateway.attachSession(client, attach);
       if (session != null) {
-        log.state.channels.replayEvents(session.getId(), attach.lastDeliveryNumber());
+        state.channels.replayEvents(session.getId(), attach.lastDeliveryNumber());
         watches.resumeWatches(session, attach.watches());
       }
     } else if (message instanceof ClientMessage.ConfirmEvents confirmation) {
       watches.confirmEvents(client, confirmation.positions());
     } else {
       admission.handleMessage(client, message);
-      originHints.observeMessage(client, message);
     }
-    log.finishInput();
+    term.finishInput();
   }
 
   @Override
   public void handleLinkMessage(int sourceShard, LinkMessage message) {
     startTerm();
-    transactions.handleMessage(sourceShard, message);
-    log.finishInput();
+    routeLinkMessage(sourceShard, message);
+    term.finishInput();
+  }
+
+  private void routeLinkMessage(int source, LinkMessage message) {
+    if (transport.isFromOtherEpoch(source, message)) {
+      return;
+    } else if (message instanceof LinkMessage.Propose propose) {
+      clock.observeReading(propose.clock(), term.context.nanoTime());
+      participant.handlePropose(source, propose);
+    } else if (message instanceof LinkMessage.Deliver deliver) {
+      participant.handleDeliver(source, deliver);
+    } else if (message instanceof LinkMessage.Granted granted) {
+      transport.handleAcknowledgement(source, granted);
+      coordinator.handleGranted(source, granted);
+    } else if (message instanceof LinkMessage.Forward forward) {
+      coordinator.handleForward(forward);
+    } else if (message instanceof LinkMessage.Vote vote) {
+      clock.observeReading(vote.clock(), term.context.nanoTime());
+      coordinator.handleVote(source, vote);
+    } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
+      transport.handleAcknowledgement(source, acknowledgement);
+    } else if (message instanceof LinkMessage.PutsAppended appended) {
+      withheldResults.handleAppended(source, appended.attemptId());
+    } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
+      selector.handleBusyKeys(busyKeys);
+      origin.resumeDispatch();
+    } else if (message instanceof LinkMessage.Refused refused) {
+      coordinator.handleRefused(refused.attemptId());
+    } else if (message instanceof LinkMessage.Declined declined) {
+      origin.handleDeclined(source, declined);
+    } else if (message instanceof LinkMessage.QueryPuts query) {
+      participant.handlePutQuery(source, query);
+    } else if (message instanceof LinkMessage.Probe probe) {
+      probeResponder.handleProbe(source, probe);
+    } else if (message instanceof LinkMessage.EndTurn end) {
+      probeResponder.handleEndTurn(source, end);
+    } else if (message instanceof LinkMessage.ProbeReply reply) {
+      origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.ProbeStuck reply) {
+      origin.handleStuckProbe(source, reply);
+    } else if (message instanceof LinkMessage.Restart restart) {
+      // What the other shard reported to these attempts may be part of what it has lost.
+      coordinator.abortAttempts(source);
+      transport.restartLink(source, restart.epoch());
+    } else if (message instanceof LinkMessage.Ping ping) {
+      roundTrips.handlePing(source, ping);
+    } else if (message instanceof LinkMessage.Pong pong) {
+      roundTrips.handlePong(source, pong);
+    } else if (message instanceof LinkMessage.FetchBundle fetch) {
+      bundles.handleFetch(source, fetch.id());
+    } else {
+      bundles.handleContent((LinkMessage.BundleContent) message);
+    }
   }
 
   @Override
   public void handleLinkReset(int shard) {
     startTerm();
-    if (shard != log.state.shard) {
-      transactions.handleReset(shard);
+    if (shard != state.shard) {
+      transport.handleReset(shard);
+      selector.handleReset(shard);
+      participant.handleReset(shard);
+      sequencer.handleReset(shard);
+      withheldResults.handleReset(shard);
+      origin.handleReset(shard);
     }
-    log.finishInput();
+    term.finishInput();
   }
 
   @Override
@@ -138,64 +293,43 @@ public final class LeaderDispatcher implements ShardLeader {
     watches.handleTick();
     reads.handleTick();
     bundles.handleTick();
-    transactions.handleTick();
-    log.finishInput();
+    transport.handleTick();
+    remoteObjects.forgetAcknowledgedWrites();
+    selector.handleTick();
+    participant.handleTick();
+    coordinator.handleTick();
+    withheldResults.handleTick();
+    origin.handleTick();
+    grantedKeys.handleTick();
+    probeResponder.handleTick();
+    channelChanges.resumeChanges();
+    term.finishInput();
   }
 
   @Override
   public List<ObjectName> findStuckKeys(int limit) {
-    return transactions.findStuckKeys(limit);
+    return participant.findStuckKeys(limit);
   }
 
   @Override
   public Supplier<ShardReport> inspect(ShardQuery query) {
-    return ShardInspector.captureReport(query, log.state, log.keySampler, gateway::findHost);
+    return ShardInspector.captureReport(query, state, keySampler, gateway::findHost);
   }
 
   @Override
   public int getEntryBytes() {
-    return log.getEntryBytes();
+    return term.getEntryBytes();
   }
 
   @Override
   public byte[] takeEntry() {
     delayTimer.recordArrivals();
-    return log.takeEntry();
+    return term.takeEntry();
   }
 
   @Override
   public void stop() {
-    log.stop();
-    log.state.removeListeners();
-  }
-
-  private record ChannelEvents(
-      SessionGateway gateway, ProbeResponder probeResponder, DelayTimer delayTimer, int shard)
-      implements ChannelListener {
-    @Override
-    public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
-      gateway.sendDelivery(sessionId, deliveryNumber, delivery);
-    }
-
-    @Override
-    public void onDrained(long sessionId, ObjectName channel, long nextSequence) {
-      gateway.sendMessage(
-          sessionId, new ServerMessage.ChannelDrained(shard, sessionId, channel, nextSequence));
-    }
-
-    @Override
-    public void onTakerExpired(long sessionId, long takerEpoch) {
-      gateway.sendMessage(sessionId, new ServerMessage.TakerExpired(shard, sessionId, takerEpoch));
-    }
-
-    @Override
-    public void onClockNeeded() {
-      delayTimer.scheduleReading();
-    }
-
-    @Override
-    public void onSettled(Channel channel) {
-      probeResponder.answerWaitingProbes(channel);
-    }
+    term.stop();
+    state.removeListeners();
   }
 }

@@ -2,66 +2,89 @@ package lockstep.shard.leader;
 
 import java.util.HashSet;
 import java.util.List;
+import lockstep.memory.MemoryAccount;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
-import lockstep.shard.state.ShardState;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.leader.session.LeaderSession;
+import lockstep.shard.leader.term.Failures;
+import lockstep.shard.leader.term.LeaderMemory;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.object.WatchTable;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the operations that clients send against {@link Limits}, before anything is logged. */
+/**
+ * Checks the operations of clients against {@link Limits} and resource pressure, before they are
+ * logged.
+ */
 final class OperationChecks {
-  private static final int OVERHEAD_BYTES = 16;
+  /** The size up to which a channel that has a taker accepts puts despite resource pressure. */
+  private static final int DRAINING_CHANNEL_BYTES = 64 << 10;
 
-  private OperationChecks() {}
+  private final Term term;
+  private final WatchTable watchTable;
+  private final ChannelTable channelTable;
+
+  OperationChecks(Term term, WatchTable watchTable, ChannelTable channelTable) {
+    this.term = term;
+    this.watchTable = watchTable;
+    this.channelTable = channelTable;
+  }
 
   /** Returns why {@code operation} cannot run in {@code session}, or null if it can. */
-  static Result.@Nullable Failed findViolation(
-      ShardState state, LeaderSession session, Operation operation) {
+  Result.@Nullable Failed findViolation(LeaderSession session, Operation operation) {
     if (operation instanceof Operation.Transact transact) {
-      return findViolation(session, transact);
+      return findCallViolation(session, transact);
     }
     ObjectName name = getTarget(operation);
-    if (!state.isLocal(name)) {
+    if (!term.isLocal(name)) {
       return new Result.Failed(
           FailureKind.NOT_FOUND,
           name
               + " belongs to shard "
-              + name.getShard(state.shardCount)
+              + term.shardMap.getOwner(name)
               + ", not to shard "
-              + state.shard);
+              + term.shard);
     } else if (operation.getPayloadBytes() > Limits.MAX_VALUE_BYTES) {
-      return createLimitFailure(
+      return Failures.createLimitFailure(
           "the value for channel " + name,
           operation.getPayloadBytes(),
           "bytes",
           Limits.MAX_VALUE_BYTES);
     } else if (operation instanceof Operation.Watch
-        && !isRepeatedWatch(state, session, operation)
-        && state.watches.countWatches(session.getId()) >= Limits.MAX_WATCHES) {
-      return createLimitFailure(
+        && watchTable.getVersion(session.getId(), name) != 0) {
+      // The request only asks for the version of a watch that exists.
+      return null;
+    } else if (operation instanceof Operation.Watch
+        && watchTable.countWatches(session.getId()) >= Limits.MAX_WATCHES) {
+      return Failures.createLimitFailure(
           "the session", Limits.MAX_WATCHES + 1, "watches on one shard", Limits.MAX_WATCHES);
     }
-    return null;
+    return findGrowthViolation(operation);
   }
 
-  private static Result.@Nullable Failed findViolation(
+  private static Result.@Nullable Failed findCallViolation(
       LeaderSession session, Operation.Transact transact) {
     int callBytes = transact.call().payload().length;
     int keyCount = transact.keys().size() + transact.listAllDeliveries().size();
     int channelCount = Math.max(transact.putChannels().size(), transact.unadmittedPuts().size());
     BundleId bundleId = transact.call().bundleId();
     if (callBytes > Limits.MAX_CALL_BYTES) {
-      return createLimitFailure("the call", callBytes, "bytes", Limits.MAX_CALL_BYTES);
+      return Failures.createLimitFailure("the call", callBytes, "bytes", Limits.MAX_CALL_BYTES);
     } else if (keyCount > Limits.MAX_TRANSACTION_KEYS) {
-      return createLimitFailure("the transaction", keyCount, "keys", Limits.MAX_TRANSACTION_KEYS);
+      return Failures.createLimitFailure(
+          "the transaction", keyCount, "keys", Limits.MAX_TRANSACTION_KEYS);
     } else if (channelCount > Limits.MAX_TRANSACTION_PUTS) {
-      return createLimitFailure(
+      return Failures.createLimitFailure(
           "the transaction", channelCount, "channels", Limits.MAX_TRANSACTION_PUTS);
     } else if (session.getRunningBytes() > 2L * Limits.MAX_UNANSWERED_REQUEST_BYTES) {
-      return createLimitFailure(
+      return Failures.createLimitFailure(
           "the session",
           session.getRunningBytes(),
           "bytes of unanswered requests",
@@ -86,34 +109,8 @@ final class OperationChecks {
     return null;
   }
 
-  static Result.Failed createLimitFailure(String subject, long count, String unit, long limit) {
-    return new Result.Failed(
-        FailureKind.LIMIT_EXCEEDED,
-        subject
-            + " has "
-            + count
-            + " "
-            + unit
-            + ", and the limit is "
-            + limit
-            + "; split it into smaller parts");
-  }
-
-  /** Returns a size that is at most about the encoded size of {@code operation}. */
-  static int estimateBytes(Operation operation) {
-    int byteCount = OVERHEAD_BYTES + operation.getPayloadBytes();
-    if (operation instanceof Operation.Transact transact) {
-      byteCount +=
-          2
-              * (transact.keys().size()
-                  + transact.listAllDeliveries().size()
-                  + transact.putChannels().size()
-                  + transact.unadmittedPuts().size());
-    }
-    return byteCount;
-  }
-
-  private static ObjectName getTarget(Operation operation) {
+  /** Returns the name of {@code operation}, which is no transaction. */
+  static ObjectName getTarget(Operation operation) {
     if (operation instanceof Operation.ChannelOperation channelOperation) {
       return channelOperation.channel();
     }
@@ -122,16 +119,48 @@ final class OperationChecks {
         : ((Operation.Unwatch) operation).name();
   }
 
-  /** Returns whether {@code operation} only asks for the version of a watch that exists. */
-  static boolean isRepeatedWatch(ShardState state, LeaderSession session, Operation operation) {
-    return operation instanceof Operation.Watch watch
-        && state.watches.getVersion(session.getId(), watch.name()) != 0;
-  }
-
   private static boolean hasDuplicate(List<?> elements) {
     if (elements.size() == 2) {
       return elements.get(0).equals(elements.get(1));
     }
     return elements.size() > 2 && new HashSet<>(elements).size() < elements.size();
+  }
+
+  /** A transaction is checked by its outcome instead. */
+  private Result.@Nullable Failed findGrowthViolation(Operation operation) {
+    ResourcePressure pressure = term.findPressure();
+    if (pressure == null) {
+      return null;
+    }
+    boolean addsData =
+        (operation.isPut() && !(operation instanceof Operation.PutReserved))
+            || operation instanceof Operation.Offer
+            || operation instanceof Operation.Reserve
+            || (operation instanceof Operation.Watch
+                && pressure.resource() == ResourcePressure.Resource.HEAP)
+            || (operation instanceof Operation.CreateChannel create
+                && channelTable.findChannel(create.channel()) == null);
+    // Otherwise the allowances of many channels would add up to more than the heap.
+    int maxChannelBytes =
+        pressure.isCritical() && pressure.resource() == ResourcePressure.Resource.HEAP
+            ? MemoryAccount.GRANULE_BYTES - operation.getPayloadBytes()
+            : DRAINING_CHANNEL_BYTES;
+    boolean isExempt =
+        operation instanceof Operation.ChannelOperation use && isBeingDrained(use, maxChannelBytes);
+    return addsData && !isExempt ? Failures.createPressureFailure(pressure, term.shard) : null;
+  }
+
+  /**
+   * Returns whether the channel of {@code write} has a taker and holds less than {@code maxBytes}.
+   * A worker may have to put its result there before it acknowledges its task.
+   */
+  private boolean isBeingDrained(Operation.ChannelOperation write, int maxBytes) {
+    Channel channel = channelTable.findChannel(write.channel());
+
+    return channel != null
+        && channel.hasTaker()
+        && channel.getParkedWriteCount() == 0
+        && channel.getByteCount() + LeaderMemory.BYTES_PER_VALUE * channel.countAllValues()
+            < maxBytes;
   }
 }

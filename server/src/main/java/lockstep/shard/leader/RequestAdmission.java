@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
@@ -14,13 +15,25 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.leader.channel.ChannelOperations;
+import lockstep.shard.leader.object.BundleManager;
+import lockstep.shard.leader.session.LeaderSession;
+import lockstep.shard.leader.session.RequestSizes;
+import lockstep.shard.leader.session.SessionGateway;
+import lockstep.shard.leader.session.WaitingMessages;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.transaction.origin.OriginLeader;
+import lockstep.shard.leader.watch.WatchOperations;
+import lockstep.shard.leader.watch.WatchStreams;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
 
-/** Admits the requests of each session in sequence order, and starts them. */
+/**
+ * Admits the requests of each session in sequence order, and passes each to the part that runs it.
+ */
 final class RequestAdmission {
   /** How long a transaction waits for memory while none of its session's transactions ends. */
   private static final long MAX_STALL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -36,35 +49,32 @@ final class RequestAdmission {
   /** The sessions to retry on each tick, because other sessions may have freed memory. */
   private final Set<LeaderSession> waitingSessions = new LinkedHashSet<>();
 
-  private final LeaderLog log;
+  private final Term term;
   private final SessionGateway gateway;
-  private final BundleManager bundles;
-  private final ReleaseWaiters releaseWaiters;
-  private final ChannelChanges channelChanges;
-  private final ProbeResponder probeResponder;
   private final WatchStreams watches;
+  private final WatchOperations watchOperations;
+  private final ChannelOperations channelOperations;
+  private final BundleManager bundles;
   private final OriginLeader origin;
-  private final DelayTimer delayTimer;
+  private final OperationChecks checks;
 
   RequestAdmission(
-      LeaderLog log,
+      Term term,
       SessionGateway gateway,
-      BundleManager bundles,
-      ReleaseWaiters releaseWaiters,
-      ChannelChanges channelChanges,
-      ProbeResponder probeResponder,
       WatchStreams watches,
+      WatchOperations watchOperations,
+      ChannelOperations channelOperations,
+      BundleManager bundles,
       OriginLeader origin,
-      DelayTimer delayTimer) {
-    this.log = log;
+      OperationChecks checks) {
+    this.term = term;
     this.gateway = gateway;
-    this.bundles = bundles;
-    this.releaseWaiters = releaseWaiters;
-    this.channelChanges = channelChanges;
-    this.probeResponder = probeResponder;
     this.watches = watches;
+    this.watchOperations = watchOperations;
+    this.channelOperations = channelOperations;
+    this.bundles = bundles;
     this.origin = origin;
-    this.delayTimer = delayTimer;
+    this.checks = checks;
   }
 
   /** Handles a message that refers to the session bound on {@code client}. */
@@ -105,7 +115,7 @@ final class RequestAdmission {
   private void releaseBelow(Session session, long sequence) {
     long end = Math.min(sequence, session.getNextSequence());
     if (end > session.getReleasedBelow()) {
-      log.appendCommand(new Command.ReleaseBelow(session.getId(), end));
+      term.appendCommand(new Command.ReleaseBelow(session.getId(), end));
     }
   }
 
@@ -113,7 +123,7 @@ final class RequestAdmission {
     if (range.start() <= session.getReleasedBelow()) {
       releaseBelow(session, range.end());
     } else if (range.start() < Math.min(range.end(), session.getNextSequence())) {
-      log.appendCommand(new Command.ReleaseRange(session.getId(), range));
+      term.appendCommand(new Command.ReleaseRange(session.getId(), range));
     }
   }
 
@@ -157,11 +167,11 @@ final class RequestAdmission {
     WaitingMessages waiting = session.waitingMessages;
     if ((!waiting.isEmpty() || waiting.hasDropped()) && !session.isRetryScheduled) {
       session.isRetryScheduled = true;
-      log.context.executeForClient(
+      term.context.executeForClient(
           requireNonNull(session.client),
           () -> {
             retryWaitingMessage(session);
-            log.finishInput();
+            term.finishInput();
           });
     }
   }
@@ -171,7 +181,7 @@ final class RequestAdmission {
     WaitingMessages waiting = session.waitingMessages;
     ClientMessage.ShardMessage message = waiting.peekFirst();
     if (message == null) {
-      if (waiting.hasDropped() && !log.memory.requests.getPool().isExhausted()) {
+      if (waiting.hasDropped() && !term.memory.requests.getPool().isExhausted()) {
         gateway.detachSession(session, null);
       }
     } else if (tryHandle(session, message) && session.isAttached) {
@@ -203,15 +213,11 @@ final class RequestAdmission {
       return false;
     } else if (sequence == state.getNextSequence()
         || (pending != null && pending.isAbandonable())) {
-      RunningTransaction transaction = session.findTransaction(sequence);
-      ObjectName fullChannel = transaction == null ? null : transaction.fullChannel;
+      ObjectName fullChannel = origin.findFullChannel(session, sequence);
       Result result = fullChannel == null ? NOT_APPLIED : new Result.ChannelFull(fullChannel);
-      log.appendCommand(new Command.Reject(state.getId(), sequence, result));
+      term.rejectRequest(state.getId(), sequence, result);
     } else if (pending instanceof Claim.Binding) {
-      RunningTransaction transaction = session.findTransaction(sequence);
-      if (transaction != null) {
-        transaction.isAbandoned = true;
-      }
+      origin.abandonBoundRequest(session, sequence);
     } else {
       resendResult(state, sequence);
     }
@@ -241,15 +247,15 @@ final class RequestAdmission {
     } else if (sequence == state.getNextSequence()) {
       if (state.getUnreleasedCount() >= Limits.MAX_UNRELEASED_REQUESTS
           || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES
-          || log.memory.mustAwaitRelease(state, operation)) {
+          || term.memory.mustAwaitRelease(state, operation)) {
         return false;
       } else if (isLate(session, request)) {
-        log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
+        term.rejectRequest(state.getId(), sequence, NOT_APPLIED);
         return true;
       } else if (mustAwaitWindow(session, request) || !tryUseLogQuota(session, request)) {
         return false;
       } else if (request.precedingPut() != 0 && !wasAdmitted(state, request.precedingPut())) {
-        log.appendCommand(new Command.Reject(state.getId(), sequence, NOT_APPLIED));
+        term.rejectRequest(state.getId(), sequence, NOT_APPLIED);
         return true;
       }
     } else if (!session.needsCopy(sequence)) {
@@ -259,18 +265,17 @@ final class RequestAdmission {
       }
       return true;
     }
-    Result.Failed violation = OperationChecks.findViolation(log.state, session, operation);
-    if (violation == null && !OperationChecks.isRepeatedWatch(log.state, session, operation)) {
-      violation = ShortageChecks.findViolation(log, operation);
-    }
+    Result.Failed violation = checks.findViolation(session, operation);
     if (violation != null) {
-      log.appendCommand(new Command.Reject(state.getId(), sequence, violation));
+      term.rejectRequest(state.getId(), sequence, violation);
 
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
-    } else if (!AcknowledgementWaiter.canDefer(operation)
-        || !tryDeferRead(session, sequence, operation)) {
-      runOperation(session, sequence, operation, findReleasedKey(operation));
+    } else if (operation instanceof Operation.ChannelOperation channelOperation) {
+      channelOperations.startOperation(session, sequence, channelOperation);
+    } else {
+      watchOperations.startOperation(
+          session, sequence, operation, OperationChecks.getTarget(operation));
     }
     return true;
   }
@@ -311,20 +316,21 @@ final class RequestAdmission {
         && session.getRunningHeapBytes() > 0
         && request.operation() instanceof Operation.Transact transact
         && transact.deliveries().isEmpty()
-        && !origin.window.hasRoom(request.remainingMillis(), log.context.getCommitLatencyNanos());
+        && !origin.window.hasRoom(request.remainingMillis(), term.context.getCommitLatencyNanos());
   }
 
   private boolean tryUseLogQuota(LeaderSession session, ClientMessage.Request request) {
-    if (!ShortageChecks.isDiskShort(log)) {
+    ResourcePressure pressure = term.findPressure();
+    if (pressure == null || pressure.resource() != ResourcePressure.Resource.DISK) {
       return true;
     }
     boolean isAdmitted =
         session.logQuota.tryAdmit(
             request.sequence(),
             request.operation().getPayloadBytes(),
-            log.context.isLogThrottled(),
-            session.findTransaction(request.sequence() - 1) != null,
-            log.context.nanoTime());
+            term.context.isLogThrottled(),
+            origin.isRunning(session, request.sequence() - 1),
+            term.context.nanoTime());
     // The next tick retries the other sessions first.
     if (isAdmitted && waitingSessions.remove(session)) {
       waitingSessions.add(session);
@@ -335,14 +341,14 @@ final class RequestAdmission {
   private boolean tryTransact(
       LeaderSession session, ClientMessage.Request request, Operation.Transact transact) {
     long sequence = request.sequence();
-    int heapBytes = WaitingMessages.estimateHeapBytes(request);
+    int heapBytes = RequestSizes.estimateHeapBytes(request);
     BundleId bundleId = transact.call().bundleId();
-    long exchangedBytes = log.memory.estimateExchangedBytes(transact);
-    if (log.memory.hasRunningShare(session.getRunningHeapBytes())) {
+    long exchangedBytes = term.memory.estimateExchangedBytes(transact, term.shardMap);
+    if (term.memory.exceedsRequestQuota(session.getRunningHeapBytes())) {
       return tryRefuseStalled(session, sequence);
     } else if (exchangedBytes > 0 && !origin.canAdmit(session, exchangedBytes)) {
       return false;
-    } else if (session.waitingMessages.isEmpty() && !log.memory.hasRoomForRequest(heapBytes)) {
+    } else if (session.waitingMessages.isEmpty() && !term.memory.hasRoomForRequest(heapBytes)) {
       return false;
     } else if (bundleId != null && !bundles.markUsed(bundleId)) {
       handleMissingBundle(session, sequence, bundleId);
@@ -366,7 +372,7 @@ final class RequestAdmission {
         request.failsFast(),
         computeRunTimeoutMillis(session, request),
         exchangedBytes);
-    session.countRunningRequest(sequence, heapBytes, log.context.nanoTime());
+    session.countRunningRequest(sequence, heapBytes, term.context.nanoTime());
     return true;
   }
 
@@ -375,25 +381,25 @@ final class RequestAdmission {
    * They may be waiting for a request that is queued behind this one.
    */
   private boolean tryRefuseStalled(LeaderSession session, long sequence) {
-    if (log.context.nanoTime() - session.lastProgressNanos < MAX_STALL_NANOS) {
+    if (term.context.nanoTime() - session.lastProgressNanos < MAX_STALL_NANOS) {
       return false;
     }
     refuseRequest(
         session,
         sequence,
         "the waiting transactions of this client on shard "
-            + log.state.shard
+            + term.shard
             + " take their share of its leader's heap; have fewer calls in flight");
     return true;
   }
 
   private void handleMissingBundle(LeaderSession session, long sequence, BundleId id) {
-    if (id.equals(session.refusedBundle) && bundles.hasShortage()) {
+    if (id.equals(session.refusedBundle) && bundles.isUnderPressure()) {
       refuseRequest(
           session,
           sequence,
           "a server of shard "
-              + log.state.shard
+              + term.shard
               + " is short of disk or heap, and has no room for the constants of the function;"
               + " use a function that refers to less data, or add capacity");
     } else {
@@ -403,100 +409,6 @@ final class RequestAdmission {
 
   private void refuseRequest(LeaderSession session, long sequence, String message) {
     Result refusal = new Result.Failed(FailureKind.LIMIT_EXCEEDED, message);
-    log.appendCommand(new Command.Reject(session.getId(), sequence, refusal));
-  }
-
-  /** Returns the key of {@code operation} if another shard may have changed it, or else null. */
-  private @Nullable Object findReleasedKey(Operation operation) {
-    Object key = null;
-    if (operation instanceof Operation.Settlement settlement) {
-      key = settlement.delivery();
-    } else if (operation instanceof Operation.Watch watch) {
-      key = watch.name();
-    } else if (operation instanceof Operation.Unwatch unwatch) {
-      // An unwatch waits only so that it does not overtake a watch.
-      key = unwatch.name();
-    }
-    return key != null && releaseWaiters.isGranted(key) ? key : null;
-  }
-
-  private void runOperation(
-      LeaderSession session, long sequence, Operation operation, @Nullable Object releasedKey) {
-    if (releasedKey != null) {
-      deferOperation(session, sequence, operation, releasedKey);
-    } else if (channelChanges.canDefer(operation) && tryDeferWrite(session, sequence, operation)) {
-      return;
-    } else if (operation instanceof Operation.ChannelOperation channelOperation) {
-      Result refusal = StuckChannels.findRefusal(log, channelOperation);
-      if (refusal != null) {
-        log.appendCommand(new Command.Reject(session.getId(), sequence, refusal));
-        return;
-      } else if (operation instanceof Operation.DelayedNack
-          || operation instanceof Operation.Postpone) {
-        delayTimer.advanceClock();
-      } else if (operation instanceof Operation.GetStatistics) {
-        delayTimer.advanceClock();
-        delayTimer.recordArrivals();
-      } else if (operation instanceof Operation.Poll) {
-        probeResponder.recordPoll(channelOperation.channel());
-      }
-      log.appendCommand(
-          new Command.UseChannel(
-              session.getId(), sequence, ShortageChecks.removeGrowth(log, channelOperation)));
-    } else if (operation instanceof Operation.Watch watch) {
-      watches.runWatchRequest(session, sequence, watch);
-    } else {
-      ObjectName name = ((Operation.Unwatch) operation).name();
-      log.appendCommand(new Command.Unwatch(session.getId(), sequence, name));
-      session.watchVersions.remove(name);
-    }
-  }
-
-  private void deferOperation(
-      LeaderSession session, long sequence, Operation operation, Object releasedKey) {
-    Runnable resume =
-        () -> {
-          session.stopRequest(sequence);
-          // Like a read, a watch waits only once. A delivery may be locked again.
-          boolean isWatch = !(operation instanceof Operation.ChannelOperation);
-          runOperation(session, sequence, operation, isWatch ? null : findReleasedKey(operation));
-        };
-    deferRequest(session, sequence, releaseWaiters.addWaiter(releasedKey, resume));
-  }
-
-  private boolean tryDeferRead(LeaderSession session, long sequence, Operation operation) {
-    Runnable resume = () -> resumeOperation(session, sequence, operation);
-    RunningRequest waiter =
-        AcknowledgementWaiter.deferOperation(
-            log.state, releaseWaiters, (Operation.ChannelOperation) operation, resume);
-    if (waiter != null) {
-      deferRequest(session, sequence, waiter);
-    }
-    return waiter != null;
-  }
-
-  private void resumeOperation(LeaderSession session, long sequence, Operation operation) {
-    session.stopRequest(sequence);
-    runOperation(session, sequence, operation, null);
-  }
-
-  private boolean tryDeferWrite(LeaderSession session, long sequence, Operation operation) {
-    RunningRequest waiter =
-        channelChanges.deferOperation(
-            session.getId(),
-            (Operation.ChannelOperation) operation,
-            () -> resumeOperation(session, sequence, operation));
-    if (waiter != null) {
-      deferRequest(session, sequence, waiter);
-      session.countRunningRequest(sequence, waiter.getBytes(), log.context.nanoTime());
-    }
-    return waiter != null;
-  }
-
-  private void deferRequest(LeaderSession session, long sequence, RunningRequest waiter) {
-    if (sequence == session.session.getNextSequence()) {
-      log.appendCommand(new Command.Defer(session.getId(), sequence));
-    }
-    session.addRunningRequest(sequence, waiter);
+    term.rejectRequest(session.getId(), sequence, refusal);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardMap;
 import org.jspecify.annotations.Nullable;
 
 /** The busy keys of the cluster, as their shards have announced them to this leader. */
@@ -41,7 +42,7 @@ public final class BusyKeyTable {
 
   /** Returns the match among those {@code keys} whose coordinator {@code isReachable}, or null. */
   public @Nullable Match findMatch(
-      List<ObjectName> keys, int shardCount, IntPredicate isReachable) {
+      List<ObjectName> keys, ShardMap shardMap, IntPredicate isReachable) {
     Announcement busiest = null;
     Affinity strongest = null;
     int busyCount = 0;
@@ -58,9 +59,9 @@ public final class BusyKeyTable {
     if (strongest == null || busiest == null) {
       return null;
     }
-    int coordinator = busiest.name().getShard(shardCount);
+    int coordinator = shardMap.getOwner(busiest.name());
     for (int index = 0; index < keys.size(); index++) {
-      if (keys.get(index).getShard(shardCount) == strongest.coordinator()) {
+      if (shardMap.getOwner(keys.get(index)) == strongest.coordinator()) {
         coordinator = strongest.coordinator();
       }
     }

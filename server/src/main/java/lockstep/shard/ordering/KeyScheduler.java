@@ -21,18 +21,24 @@ import org.jspecify.annotations.Nullable;
  * <p>An attempt of this shard is also queued on its remote keys, for their batches and barriers.
  */
 public final class KeyScheduler {
+  /** Observes the ends of grants. It must only schedule its work. */
+  public interface Listener {
+    /** A holder of {@code key} has left. */
+    void onHoldEnded(Object key);
+  }
+
   private final Consumer<Runnable> executor;
-  private final Consumer<Object> onHoldEnded;
   private final Map<Object, KeyQueue> queues = new HashMap<>();
+  private Listener listener = key -> {};
   private long holdCount;
 
-  /**
-   * {@code executor} runs a task after the present one. {@code onHoldEnded} gets the key of a
-   * holder that is leaving, and must only schedule its work.
-   */
-  public KeyScheduler(Consumer<Runnable> executor, Consumer<Object> onHoldEnded) {
+  /** {@code executor} runs a task after the present one. */
+  public KeyScheduler(Consumer<Runnable> executor) {
     this.executor = executor;
-    this.onHoldEnded = onHoldEnded;
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   /** Replaces the keys of {@code ticket} with those of {@code footprint}, without queueing it. */
@@ -125,7 +131,7 @@ public final class KeyScheduler {
       KeyQueue queue = node.queue;
       if (ticket.isHolding) {
         queue.holders.removeNode(node);
-        onHoldEnded.accept(queue.key);
+        listener.onHoldEnded(queue.key);
       }
       if (ticket.isHolding ? queue.holders.first == null : queue.removeWaiter(node)) {
         scheduleQueue(queue);

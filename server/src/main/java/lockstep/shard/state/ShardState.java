@@ -1,7 +1,6 @@
 package lockstep.shard.state;
 
 import java.io.IOException;
-import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
@@ -45,10 +44,6 @@ public final class ShardState {
     EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
     coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
     participant = new Participant(sessions, claims, objects, bundles, applier);
-  }
-
-  public boolean isLocal(ObjectName name) {
-    return name.getShard(shardCount) == shard;
   }
 
   public void removeListeners() {

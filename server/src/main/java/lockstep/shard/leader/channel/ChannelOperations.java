@@ -1,0 +1,203 @@
+package lockstep.shard.leader.channel;
+
+import java.util.Iterator;
+import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.protocol.StoredFailure;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.leader.ordering.GrantedKeys;
+import lockstep.shard.leader.session.LeaderSession;
+import lockstep.shard.leader.session.RequestSizes;
+import lockstep.shard.leader.session.RunningRequest;
+import lockstep.shard.leader.session.SessionGateway;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.state.Command;
+import lockstep.shard.transaction.Claim;
+import lockstep.shard.transaction.ClaimTable;
+
+/**
+ * Runs the operations of clients on channels, each once no transaction of another shard can change
+ * its result, and sends the clients what their channels emit.
+ */
+public final class ChannelOperations implements ChannelListener {
+  private final Term term;
+  private final ChannelTable channelTable;
+  private final ClaimTable claimTable;
+  private final SessionGateway gateway;
+  private final GrantedKeys grantedKeys;
+  private final DelayTimer delayTimer;
+  private final ChannelChanges channelChanges;
+  private final ProbeResponder probeResponder;
+
+  public ChannelOperations(
+      Term term,
+      ChannelTable channelTable,
+      ClaimTable claimTable,
+      SessionGateway gateway,
+      GrantedKeys grantedKeys,
+      DelayTimer delayTimer,
+      ChannelChanges channelChanges,
+      ProbeResponder probeResponder) {
+    this.term = term;
+    this.channelTable = channelTable;
+    this.claimTable = claimTable;
+    this.gateway = gateway;
+    this.grantedKeys = grantedKeys;
+    this.delayTimer = delayTimer;
+    this.channelChanges = channelChanges;
+    this.probeResponder = probeResponder;
+  }
+
+  public void startOperation(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    if (dependsOnAcknowledgements(operation)) {
+      awaitDeliveries(session, sequence, operation, listClaimedDeliveries(operation.channel()));
+    } else {
+      runOperation(session, sequence, operation);
+    }
+  }
+
+  private boolean dependsOnAcknowledgements(Operation.ChannelOperation operation) {
+    boolean isPoll = operation instanceof Operation.Poll;
+    Channel channel =
+        isPoll || operation instanceof Operation.GetStatistics
+            ? channelTable.findChannel(operation.channel())
+            : null;
+    return channel != null
+        && channel.hasTaker()
+        && (!isPoll || channel.canAcknowledgementChangePoll());
+  }
+
+  private Iterator<DeliveryId> listClaimedDeliveries(ObjectName channel) {
+    return claimTable.findClaims(footprint -> !footprint.deliveries().isEmpty()).stream()
+        .flatMap(claim -> claim.getFootprint().deliveries().stream())
+        .filter(delivery -> delivery.channel().equals(channel))
+        .toList()
+        .iterator();
+  }
+
+  /**
+   * Holds a poll or a request for statistics until the grants of {@code deliveries} end, because
+   * their transactions may have acknowledged them and returned. A poll skips the stuck ones.
+   */
+  private void awaitDeliveries(
+      LeaderSession session,
+      long sequence,
+      Operation.ChannelOperation operation,
+      Iterator<DeliveryId> deliveries) {
+    boolean isPoll = operation instanceof Operation.Poll;
+    while (deliveries.hasNext()) {
+      DeliveryId delivery = deliveries.next();
+      if (grantedKeys.isGranted(delivery) && !(isPoll && grantedKeys.isStuck(delivery))) {
+        Runnable resume =
+            () -> {
+              session.stopRequest(sequence);
+              awaitDeliveries(session, sequence, operation, deliveries);
+            };
+        gateway.deferRequest(
+            session,
+            sequence,
+            grantedKeys.addWaiter(delivery, resume, isPoll ? shard -> resume.run() : null));
+        return;
+      }
+    }
+    runOperation(session, sequence, operation);
+  }
+
+  /** Applies {@code operation}, unless it must wait for the grant of its delivery or for claims. */
+  private void runOperation(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.Settlement settlement
+        && grantedKeys.isGranted(settlement.delivery())) {
+      Runnable retry = createRetry(session, sequence, operation);
+      gateway.deferRequest(session, sequence, grantedKeys.addWaiter(settlement.delivery(), retry));
+      return;
+    }
+    RunningRequest waiter =
+        channelChanges.canDefer(operation)
+            ? channelChanges.deferOperation(
+                session.getId(), operation, createRetry(session, sequence, operation))
+            : null;
+    if (waiter == null) {
+      applyOperation(session.getId(), sequence, operation);
+    } else {
+      gateway.deferRequest(session, sequence, waiter);
+      session.countRunningRequest(
+          sequence, RequestSizes.estimateBytes(operation), term.context.nanoTime());
+    }
+  }
+
+  private Runnable createRetry(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    return () -> {
+      session.stopRequest(sequence);
+      runOperation(session, sequence, operation);
+    };
+  }
+
+  private void applyOperation(long sessionId, long sequence, Operation.ChannelOperation operation) {
+    Claim stuckClaim = channelChanges.findStuckClaim(operation);
+    if (stuckClaim != null) {
+      term.rejectRequest(
+          sessionId, sequence, new Result.ShardUnreachable(stuckClaim.getCoordinator()));
+      return;
+    } else if (operation instanceof Operation.DelayedNack
+        || operation instanceof Operation.Postpone) {
+      delayTimer.advanceClock();
+    } else if (operation instanceof Operation.GetStatistics) {
+      delayTimer.advanceClock();
+      delayTimer.recordArrivals();
+    } else if (operation instanceof Operation.Poll) {
+      probeResponder.recordPoll(operation.channel());
+    }
+    term.appendCommand(new Command.UseChannel(sessionId, sequence, removeGrowth(operation)));
+  }
+
+  /**
+   * Returns {@code operation} without the exception that it would add to a value under resource
+   * pressure. Refusing it would leave the value held.
+   */
+  private Operation.ChannelOperation removeGrowth(Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.DelayedNack nack
+        && nack.failure() != null
+        && term.findPressure() != null) {
+      return new Operation.DelayedNack(
+          nack.delivery(), nack.delayMillis(), StoredFailure.abbreviateFailure(nack.failure()));
+    }
+    return operation;
+  }
+
+  @Override
+  public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+    gateway.sendMessage(
+        sessionId, new ServerMessage.Delivered(term.shard, sessionId, deliveryNumber, delivery));
+  }
+
+  @Override
+  public void onDrained(long sessionId, ObjectName channel, long nextSequence) {
+    gateway.sendMessage(
+        sessionId, new ServerMessage.ChannelDrained(term.shard, sessionId, channel, nextSequence));
+  }
+
+  @Override
+  public void onTakerExpired(long sessionId, long takerEpoch) {
+    gateway.sendMessage(
+        sessionId, new ServerMessage.TakerExpired(term.shard, sessionId, takerEpoch));
+  }
+
+  @Override
+  public void onClockNeeded() {
+    delayTimer.scheduleReading();
+  }
+
+  @Override
+  public void onSettled(Channel channel) {
+    probeResponder.answerWaitingProbes(channel);
+  }
+}

@@ -1,0 +1,195 @@
+package lockstep.shard.leader.object;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lockstep.evaluation.Evaluator;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.object.BundleStore;
+import lockstep.shard.state.Command;
+import org.jspecify.annotations.Nullable;
+
+/** Installs, loads, fetches and evicts the bundles of a shard. */
+public final class BundleManager {
+  /** Bounds on the bundles that no validator uses; beyond them the least recently used go. */
+  public static final int MAX_UNREFERENCED_BUNDLES = 1024;
+
+  static final long MAX_UNREFERENCED_BYTES = 64 << 20;
+  public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final long SWEEP_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** The idle timeout and the sweep interval while memory is low. */
+  private static final long SHORT_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The bound on unreferenced bundles under resource pressure. */
+  private static final long PRESSURE_UNREFERENCED_BYTES = 1 << 20;
+
+  private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final class Usage {
+    long lastUseNanos;
+
+    Usage(long lastUseNanos) {
+      this.lastUseNanos = lastUseNanos;
+    }
+  }
+
+  private record Fetch(long startNanos, List<Runnable> waiters) {}
+
+  private final Term term;
+  private final BundleStore bundleStore;
+  private final Evaluator evaluator;
+
+  private final Map<BundleId, Usage> usages = new HashMap<>();
+  private final Map<BundleId, List<Runnable>> loadWaiters = new HashMap<>();
+  private final Map<BundleId, Fetch> fetches = new HashMap<>();
+  private long lastSweepNanos;
+
+  public BundleManager(Term term, BundleStore bundleStore, Evaluator evaluator) {
+    this.term = term;
+    this.bundleStore = bundleStore;
+    this.evaluator = evaluator;
+
+    lastSweepNanos = term.context.nanoTime();
+  }
+
+  public boolean isInstalled(BundleId id) {
+    return bundleStore.findContent(id) != null;
+  }
+
+  public boolean isLoaded(BundleId id) {
+    return evaluator.isBundleLoaded(id);
+  }
+
+  /** Returns the code of {@code call}, or null if it has none or that is not installed. */
+  public byte @Nullable [] findContent(Call call) {
+    return call.bundleId() == null ? null : bundleStore.findContent(call.bundleId());
+  }
+
+  /** Postpones the eviction of a bundle, and returns whether it is installed. */
+  public boolean markUsed(BundleId id) {
+    Usage usage = usages.get(id);
+    if (usage == null && bundleStore.findContent(id) == null) {
+      return false;
+    }
+    (usage == null ? getUsage(id) : usage).lastUseNanos = term.context.nanoTime();
+    return true;
+  }
+
+  private Usage getUsage(BundleId id) {
+    return usages.computeIfAbsent(id, unused -> new Usage(term.context.nanoTime()));
+  }
+
+  /** Returns false for a large, new bundle while the shard may not grow. */
+  public boolean canInstall(BundleId id, byte[] content) {
+    return content.length < Evaluator.LARGE_BUNDLE_BYTES
+        || !isUnderPressure()
+        || bundleStore.findContent(id) != null;
+  }
+
+  public void installBundle(BundleId id, byte[] content) {
+    if (!markUsed(id)) {
+      evictBundles(1, content.length);
+      term.appendCommand(new Command.InstallBundle(id, content));
+      markUsed(id);
+    }
+  }
+
+  /** Loads the installed bundle {@code id}, then runs {@code onLoaded} in a later input. */
+  public void loadBundle(BundleId id, Runnable onLoaded) {
+    List<Runnable> waiters = loadWaiters.computeIfAbsent(id, unused -> new ArrayList<>());
+    waiters.add(onLoaded);
+    if (waiters.size() == 1) {
+      Runnable resumeWaiters = () -> requireNonNull(loadWaiters.remove(id)).forEach(Runnable::run);
+      evaluator.loadBundle(id, bundleStore.getContent(id), () -> term.executeInput(resumeWaiters));
+    }
+  }
+
+  /**
+   * Asks {@code shard} for bundle {@code id}. Runs {@code onEnded} once it is installed or late.
+   */
+  public void fetchBundle(BundleId id, int shard, Runnable onEnded) {
+    Fetch fetch = fetches.get(id);
+    if (fetch == null) {
+      fetch = new Fetch(term.context.nanoTime(), new ArrayList<>());
+      fetches.put(id, fetch);
+      term.context.sendToShard(shard, new LinkMessage.FetchBundle(id));
+    }
+    fetch.waiters().add(onEnded);
+  }
+
+  public void handleFetch(int source, BundleId id) {
+    byte[] content = bundleStore.findContent(id);
+    if (content != null) {
+      term.context.sendToShard(source, new LinkMessage.BundleContent(id, content));
+    }
+  }
+
+  public void handleContent(LinkMessage.BundleContent bundle) {
+    installBundle(bundle.id(), bundle.content());
+    endFetch(bundle.id());
+  }
+
+  private void endFetch(BundleId id) {
+    Fetch fetch = fetches.remove(id);
+    if (fetch != null) {
+      fetch.waiters().forEach(Runnable::run);
+    }
+  }
+
+  public void handleTick() {
+    long nowNanos = term.context.nanoTime();
+    if (!fetches.isEmpty()) {
+      for (Map.Entry<BundleId, Fetch> fetch : List.copyOf(fetches.entrySet())) {
+        if (nowNanos - fetch.getValue().startNanos() > FETCH_TIMEOUT_NANOS) {
+          endFetch(fetch.getKey());
+        }
+      }
+    }
+    if (nowNanos - lastSweepNanos > (isMemoryLow() ? SHORT_IDLE_NANOS : SWEEP_INTERVAL_NANOS)) {
+      lastSweepNanos = nowNanos;
+      evictBundles(0, 0);
+    }
+  }
+
+  public boolean isUnderPressure() {
+    return term.findPressure() != null;
+  }
+
+  private boolean isMemoryLow() {
+    return isUnderPressure() || term.memory.isStateMemoryLow();
+  }
+
+  /** Evicts the idle bundles, and enough others to leave room for the given additions. */
+  private void evictBundles(int addedCount, long addedBytes) {
+    long nowNanos = term.context.nanoTime();
+    List<BundleId> recentFirst =
+        bundleStore.getIds().stream()
+            .filter(id -> !bundleStore.isReferenced(id) && !loadWaiters.containsKey(id))
+            .sorted(Comparator.comparingLong(id -> nowNanos - getUsage(id).lastUseNanos))
+            .toList();
+    long maxBytes = isUnderPressure() ? PRESSURE_UNREFERENCED_BYTES : MAX_UNREFERENCED_BYTES;
+    long idleNanos = isMemoryLow() ? SHORT_IDLE_NANOS : IDLE_TIMEOUT.toNanos();
+    int count = addedCount;
+    long byteCount = addedBytes;
+    for (BundleId id : recentFirst) {
+      count++;
+      byteCount += bundleStore.getContent(id).length;
+      if (count > MAX_UNREFERENCED_BUNDLES
+          || byteCount > maxBytes
+          || nowNanos - getUsage(id).lastUseNanos > idleNanos) {
+        term.appendCommand(new Command.EvictBundle(id));
+        usages.remove(id);
+      }
+    }
+  }
+}

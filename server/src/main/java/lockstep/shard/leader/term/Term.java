@@ -1,0 +1,184 @@
+package lockstep.shard.leader.term;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.stream.IntStream;
+import lockstep.memory.ResourcePressure;
+import lockstep.protocol.CommitReceipt;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import lockstep.protocol.ShardMap;
+import lockstep.shard.LeaderContext;
+import lockstep.shard.ReceiptStatus;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.link.RoutedFootprint;
+import lockstep.shard.state.Command;
+import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.AttemptIds;
+import lockstep.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all parts of a leader share during one term: the outside world, the open log entry, and the
+ * tasks that its commands make possible. It gives no access to the replicated tables; each part
+ * gets those that it reads from its constructor.
+ */
+public final class Term {
+  /** Bounds the size of an entry and the time that one input keeps the loop. */
+  private static final int MAX_ENTRY_BYTES = 4 << 20;
+
+  private static final int MAX_TASKS_PER_INPUT = 1024;
+
+  public final int shard;
+  public final ShardMap shardMap;
+  public final LeaderContext context;
+  public final LeaderMemory memory;
+
+  private final ShardState state;
+  private final WireWriter entry = new WireWriter();
+  private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private boolean isContinuationScheduled;
+  private boolean isStopped;
+  private long attemptCount;
+
+  public Term(ShardState state, LeaderContext context) {
+    this.state = state;
+    this.context = context;
+    shard = state.shard;
+    shardMap = new ShardMap(state.shardCount);
+    memory =
+        new LeaderMemory(context.getMemory(), shard, state.sessions, state.watches, state.objects);
+  }
+
+  /** Returns whether this shard owns {@code name}. */
+  public boolean isLocal(ObjectName name) {
+    return shardMap.getOwner(name) == shard;
+  }
+
+  public RoutedFootprint routeFootprint(Footprint footprint) {
+    return new RoutedFootprint(footprint, shardMap);
+  }
+
+  /** Returns whether any shard is unreachable. No key is stuck otherwise. */
+  public boolean hasOutage() {
+    return !IntStream.range(0, shardMap.shardCount()).allMatch(context::isShardReachable);
+  }
+
+  /** Returns why this shard must not grow, or null. */
+  public @Nullable ResourcePressure findPressure() {
+    Map<Integer, ResourcePressure> pressures = context.getResourcePressures();
+    return pressures.isEmpty() ? null : pressures.get(shard);
+  }
+
+  /** Logs and applies {@code command}. A listener must not call this; it schedules a task. */
+  public void appendCommand(Command command) {
+    Command.CODEC.write(entry, command);
+    command.applyTo(state);
+    memory.measureState();
+    if (memory.isWatchHistoryFull()) {
+      scheduleHistoryTrim();
+    }
+  }
+
+  /** Halves the writes that watches resume from, if they are still over their share by then. */
+  public void scheduleHistoryTrim() {
+    scheduleUrgently(
+        () -> {
+          if (memory.isWatchHistoryFull()) {
+            appendCommand(new Command.TrimWatchHistory(state.watches.estimateHistoryBytes() / 2));
+          }
+        });
+  }
+
+  /** Completes a request that has had no effect. A large exception is retained like any result. */
+  public void rejectRequest(long sessionId, long sequence, Result result) {
+    Result refusal = memory.findResultRefusal(result.countPayloadBytes());
+    appendCommand(new Command.Reject(sessionId, sequence, refusal == null ? result : refusal));
+  }
+
+  public void rejectRequest(RequestId request, Result result) {
+    rejectRequest(request.sessionId(), request.sequence(), result);
+  }
+
+  /** Returns a log index that covers every command applied so far. */
+  public long getStateIndex() {
+    return entry.size() > 0 ? context.getOpenEntryIndex() : context.getLastIndex();
+  }
+
+  /** Returns why a client that presents {@code receipt} cannot be served, or null. */
+  public @Nullable String findReceiptRefusal(CommitReceipt receipt) {
+    return context.checkReceipt(receipt) != ReceiptStatus.FORGED
+        ? null
+        : "no server has issued this client's receipt for log index %d of shard %d"
+            .formatted(receipt.index(), shard);
+  }
+
+  public long takeAttemptId() {
+    return AttemptIds.createId(context.getTerm(), ++attemptCount);
+  }
+
+  public int getEntryBytes() {
+    return entry.size();
+  }
+
+  public byte[] takeEntry() {
+    byte[] bytes = entry.toByteArray();
+    entry.clear();
+    return bytes;
+  }
+
+  /** Runs {@code task} before the current input ends. */
+  public void scheduleUrgently(Runnable task) {
+    urgentTasks.addLast(task);
+  }
+
+  /** Runs {@code task} when the current input ends, or in a later input if much work is due. */
+  public void scheduleTask(Runnable task) {
+    tasks.addLast(task);
+  }
+
+  /** Runs {@code task} as an input of its own. Thread-safe. */
+  public void executeInput(Runnable task) {
+    context.execute(
+        () -> {
+          if (!isStopped) {
+            task.run();
+            finishInput();
+          }
+        });
+  }
+
+  /** Runs the scheduled tasks. Every input ends with this call. */
+  public void finishInput() {
+    for (int taskCount = 0; ; taskCount++) {
+      while (!urgentTasks.isEmpty()) {
+        urgentTasks.removeFirst().run();
+      }
+      if (tasks.isEmpty()) {
+        return;
+      }
+      if (taskCount > 0
+          && (taskCount >= MAX_TASKS_PER_INPUT
+              || entry.size() >= MAX_ENTRY_BYTES
+              || context.isInputOverdue())) {
+        scheduleContinuation();
+        return;
+      }
+      tasks.removeFirst().run();
+    }
+  }
+
+  private void scheduleContinuation() {
+    if (!isContinuationScheduled) {
+      isContinuationScheduled = true;
+      executeInput(() -> isContinuationScheduled = false);
+    }
+  }
+
+  public void stop() {
+    isStopped = true;
+    memory.close();
+  }
+}

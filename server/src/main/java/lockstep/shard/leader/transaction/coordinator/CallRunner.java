@@ -1,0 +1,209 @@
+package lockstep.shard.leader.transaction.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.Evaluator;
+import lockstep.protocol.Call;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.inspection.KeySampler;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.ordering.DiscoveryCache;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.PutKey;
+import lockstep.shard.ordering.RankClock;
+import lockstep.shard.state.Command;
+import lockstep.shard.transaction.ClaimTable;
+import lockstep.shard.transaction.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Runs calls, and commits their outcomes. */
+public final class CallRunner {
+  private final Term term;
+  private final ObjectTable objectTable;
+  private final ChannelTable channelTable;
+  private final ClaimTable claimTable;
+  private final Evaluator evaluator;
+  private final KeySampler keySampler;
+  private final KeyScheduler scheduler;
+  private final RemoteObjects remoteObjects;
+  private final WithheldResults withheldResults;
+  private final DiscoveryCache discoveries = new DiscoveryCache();
+
+  public CallRunner(
+      Term term,
+      ObjectTable objectTable,
+      ChannelTable channelTable,
+      ClaimTable claimTable,
+      Evaluator evaluator,
+      KeySampler keySampler,
+      KeyScheduler scheduler,
+      RemoteObjects remoteObjects,
+      WithheldResults withheldResults) {
+    this.term = term;
+    this.objectTable = objectTable;
+    this.channelTable = channelTable;
+    this.claimTable = claimTable;
+    this.evaluator = evaluator;
+    this.keySampler = keySampler;
+    this.scheduler = scheduler;
+    this.remoteObjects = remoteObjects;
+    this.withheldResults = withheldResults;
+  }
+
+  public Footprint addPredictions(Call call, Footprint footprint) {
+    return discoveries.addPredictions(call.bundleId(), footprint, term.context.nanoTime());
+  }
+
+  /** Records that a run on {@code view} needed {@code addition} beyond {@code footprint}. */
+  void recordDiscovery(Call call, Footprint footprint, TransactionView view, Footprint addition) {
+    // Each call finds its first name without holding a key, and that name may differ in each.
+    if (!footprint.keys().isEmpty() || !view.getUsedKeys().isEmpty()) {
+      discoveries.recordDiscovery(call.bundleId(), addition, term.context.nanoTime());
+    }
+  }
+
+  TransactionView createView(Attempt attempt) {
+    return new TransactionView(
+        term,
+        objectTable,
+        channelTable,
+        scheduler,
+        attempt.getCallDeliveries(),
+        attempt.footprint.deliveries(),
+        attempt);
+  }
+
+  Evaluation evaluateCall(Call call, TransactionView view) {
+    Evaluation evaluation = evaluator.evaluate(call, view);
+    if (!(evaluation instanceof Evaluation.Completed completed)) {
+      if (evaluation instanceof Evaluation.Failed) {
+        keySampler.observeRun(view.getUsedKeys(), List.of());
+      }
+      return evaluation;
+    }
+    List<ObjectName> fullChannels = view.listFullChannels(completed);
+    if (!fullChannels.isEmpty()) {
+      return new Evaluation.NeedsKeys(List.of(), fullChannels);
+    }
+    keySampler.observeRun(view.getUsedKeys(), completed.puts());
+    Result.Failed violation = Outcomes.findViolation(completed, call, view);
+    if (violation == null) {
+      violation = GrowthCheck.findViolation(term, completed, view);
+    }
+    if (violation != null) {
+      return new Evaluation.Failed(violation);
+    }
+    discoveries.recordCompletion(
+        call.bundleId(), view.getUsedKeys(), completed.puts(), term.context.nanoTime());
+    return evaluation;
+  }
+
+  /**
+   * Completes request {@code sequence} in one step if all it uses is on this shard and free.
+   *
+   * @return null if it did, and otherwise what the call needs beyond {@code footprint}
+   */
+  public @Nullable Footprint tryRunLocally(
+      long sessionId,
+      long sequence,
+      Operation.Transact operation,
+      Footprint footprint,
+      long timeoutMillis) {
+    if (!isLocalAndFree(footprint)) {
+      return Footprint.EMPTY;
+    }
+    Call call = operation.call();
+    TransactionView view =
+        new TransactionView(
+            term,
+            objectTable,
+            channelTable,
+            scheduler,
+            operation.listAllDeliveries(),
+            footprint.deliveries(),
+            null);
+    view.setTimeoutMillis(timeoutMillis);
+    view.setUnadmittedPuts(operation.unadmittedPuts());
+    Evaluation evaluation = evaluateCall(call, view);
+    if (evaluation instanceof Evaluation.Expired) {
+      term.rejectRequest(sessionId, sequence, new Result.NotApplied());
+      return null;
+    } else if (view.needsMissingDelivery(evaluation)) {
+      return new Footprint(List.of(), operation.furtherDeliveries(), List.of());
+    } else if (evaluation instanceof Evaluation.Failed failed) {
+      term.rejectRequest(sessionId, sequence, failed.failure());
+      return null;
+    } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
+      Footprint addition = footprint.findAddition(needs.keys(), needs.putChannels());
+      recordDiscovery(call, footprint, view, addition);
+      return addition;
+    }
+    if (!(evaluation instanceof Evaluation.Completed completed)) {
+      return Footprint.EMPTY;
+    }
+    Outcome outcome = Outcomes.createOutcome(completed, view);
+    if (completed.puts().isEmpty()) {
+      term.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
+      return null;
+    }
+    RequestId request = new RequestId(term.shard, sessionId, sequence);
+    executeTransaction(
+        new Command.Execute(term.takeAttemptId(), findPosition(0), request, List.of(), outcome),
+        completed,
+        view);
+    return null;
+  }
+
+  private boolean isLocalAndFree(Footprint footprint) {
+    List<ObjectName> keys = footprint.keys();
+    for (int index = 0; index < keys.size(); index++) {
+      if (!term.isLocal(keys.get(index)) || !scheduler.isAvailable(keys.get(index), null)) {
+        return false;
+      }
+    }
+    for (int index = 0; index < footprint.deliveries().size(); index++) {
+      DeliveryId delivery = footprint.deliveries().get(index);
+      if (!term.isLocal(delivery.channel()) || !scheduler.isAvailable(delivery, null)) {
+        return false;
+      }
+    }
+    return footprint.putChannels().isEmpty()
+        || footprint.putChannels().stream()
+            .allMatch(
+                channel ->
+                    term.isLocal(channel) && scheduler.isAvailable(new PutKey(channel), null));
+  }
+
+  /**
+   * Returns the position of the transaction that executes next, given the bound of other shards.
+   */
+  long findPosition(long lowestPosition) {
+    return RankClock.roundUp(
+        Math.max(lowestPosition, claimTable.getHighestPosition() + 1), term.shard);
+  }
+
+  /** Appends {@code execute}, which describes {@code completed}, a run on {@code view}. */
+  void executeTransaction(
+      Command.Execute execute, Evaluation.Completed completed, TransactionView view) {
+    term.appendCommand(execute);
+    for (int index = 0; index < completed.writes().size(); index++) {
+      Evaluation.Write write = completed.writes().get(index);
+      if (!term.isLocal(write.name())) {
+        remoteObjects.recordWrite(
+            requireNonNull(view.findRemoteEntry(write.name())), write.object());
+      }
+    }
+    if (!completed.puts().isEmpty()) {
+      withheldResults.trackAttempt(execute.attemptId());
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package lockstep.shard.leader.transaction.coordinator;
+
+import java.util.Map;
+import lockstep.evaluation.Evaluation;
+import lockstep.memory.ResourcePressure;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.expiry.ExpiryTable;
+import lockstep.shard.leader.term.Failures;
+import lockstep.shard.leader.term.LeaderMemory;
+import lockstep.shard.leader.term.Term;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a transaction that would add data to a shard whose node is short of disk or heap. */
+final class GrowthCheck {
+  /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */
+  private static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
+
+  private GrowthCheck() {}
+
+  /** Returns why {@code completed} may not commit now, or null. */
+  static Result.@Nullable Failed findViolation(
+      Term term, Evaluation.Completed completed, TransactionView view) {
+    Map<Integer, ResourcePressure> pressures = term.context.getResourcePressures();
+    Result.Failed resultRefusal = term.memory.findResultRefusal(completed.result().length);
+    if (pressures.isEmpty() || resultRefusal != null) {
+      return resultRefusal;
+    }
+    long growthBytes = 0;
+    // How much less than the estimate of the heap this counts, so that workers can drain a backlog.
+    long allowanceBytes = 0;
+    boolean isCritical = false;
+    for (int index : completed.acknowledgedDeliveries()) {
+      growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
+      allowanceBytes += BYTES_PER_ACKNOWLEDGEMENT;
+      int shard = term.shardMap.getOwner(view.getDeliveries().get(index).channel());
+      if (pressures.containsKey(shard)) {
+        growthBytes -= LeaderMemory.BYTES_PER_VALUE + view.getDeliveryBytes(index);
+        allowanceBytes += LeaderMemory.BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
+      }
+    }
+    ResourcePressure cause = null;
+    int causeShard = 0;
+    for (Evaluation.Put put : completed.puts()) {
+      int shard = term.shardMap.getOwner(put.channel());
+      ResourcePressure pressure = pressures.get(shard);
+      if (pressure != null) {
+        growthBytes += LeaderMemory.BYTES_PER_VALUE + put.value().length;
+        allowanceBytes -= LeaderMemory.BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
+        isCritical |= pressure.isCritical();
+        cause = pressure;
+        causeShard = shard;
+      }
+    }
+    for (Evaluation.Write write : completed.writes()) {
+      int shard = view.getOwner(write.name());
+      ResourcePressure pressure = pressures.get(shard);
+      if (pressure != null) {
+        growthBytes +=
+            countBytes(write.name(), write.object())
+                + countTtlBytes(view, write)
+                - countBytes(write.name(), view.getObject(write.name()));
+        isCritical |= pressure.isCritical();
+        if (write.object() != null && view.getObject(write.name()) == null) {
+          allowanceBytes += ShardStatistics.OBJECT_OVERHEAD_BYTES;
+        }
+        if (write.object() != null
+            && (cause == null || cause.resource() != ResourcePressure.Resource.DISK)) {
+          cause = pressure;
+          causeShard = shard;
+        }
+      }
+    }
+    growthBytes += isCritical ? allowanceBytes : 0;
+    // A value of the same size takes no more heap, but it does lengthen the log on disk.
+    return cause != null
+            && (growthBytes > 0
+                || (growthBytes == 0 && cause.resource() == ResourcePressure.Resource.DISK))
+        ? Failures.createPressureFailure(cause, causeShard)
+        : null;
+  }
+
+  /** The coordinator cannot tell whether an object of another shard already has a TTL. */
+  private static long countTtlBytes(TransactionView view, Evaluation.Write write) {
+    TimeToLive ttl = write.ttl();
+    return ttl != null && ttl.isLimited() && !view.hasLocalTtl(write.name())
+        ? ExpiryTable.estimateEntryBytes(write.name())
+        : 0;
+  }
+
+  private static long countBytes(ObjectName name, @Nullable StoredObject object) {
+    return object == null ? 0 : name.getBytes().length + (long) object.countBytes();
+  }
+}

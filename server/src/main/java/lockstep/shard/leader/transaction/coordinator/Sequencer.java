@@ -1,0 +1,385 @@
+package lockstep.shard.leader.transaction.coordinator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.collection.IdTable;
+import lockstep.shard.leader.link.LinkRoundTrips;
+import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.Proposal;
+import lockstep.shard.link.RequestId;
+import lockstep.shard.link.RoutedFootprint;
+import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.ordering.RankClock;
+import org.jspecify.annotations.Nullable;
+
+/** Agrees on the rank of each attempt with its participants, and collects their grants. */
+public final class Sequencer {
+  /** Attempts with one participant at which further transactions for it are parked. */
+  private static final int MAX_ATTEMPTS_PER_LINK = 16_384;
+
+  /** Values up to the sum of these two sizes are sent without a reservation of memory. */
+  private static final long UNRESERVED_BYTES_PER_ATTEMPT = 32 << 10;
+
+  public static final long UNRESERVED_BYTES_PER_KEY = 512;
+
+  /** A repeated proposal copies the values again, so this size delays it by a further interval. */
+  private static final long BYTES_PER_REPEAT_INTERVAL = 512 << 10;
+
+  private static final long ATTEMPT_OVERHEAD_BYTES = 1024;
+  private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final Comparator<Attempt> ID_ORDER = Comparator.comparingLong(Attempt::getId);
+
+  private final Term term;
+  private final LinkTransport transport;
+  private final LinkRoundTrips roundTrips;
+  private final RankClock clock;
+  private final KeyScheduler scheduler;
+  private final RemoteObjects remoteObjects;
+  private final IdTable<Attempt> attempts = new IdTable<>();
+  private final int[] attemptCountsByShard;
+  private final LongUnaryOperator rankFactory = this::createRank;
+
+  /** The longest wait of an attempt at the last tick. Batches are half of it apart. */
+  private long waitNanos;
+
+  public Sequencer(
+      Term term,
+      LinkTransport transport,
+      LinkRoundTrips roundTrips,
+      RankClock clock,
+      KeyScheduler scheduler,
+      RemoteObjects remoteObjects) {
+    this.term = term;
+    this.transport = transport;
+    this.roundTrips = roundTrips;
+    this.clock = clock;
+    this.scheduler = scheduler;
+    this.remoteObjects = remoteObjects;
+    attemptCountsByShard = new int[term.shardMap.shardCount()];
+  }
+
+  @Nullable Attempt findAttempt(long attemptId) {
+    return attempts.findEntry(term.shard, attemptId);
+  }
+
+  /** Returns the attempts in the order in which they began. */
+  List<Attempt> copyAttempts() {
+    List<Attempt> copy = attempts.copyEntries();
+    copy.sort(ID_ORDER);
+    return copy;
+  }
+
+  /** Returns whether a new attempt may involve {@code shard}. */
+  boolean canInvolve(int shard) {
+    return shard == term.shard
+        || (attemptCountsByShard[shard] < MAX_ATTEMPTS_PER_LINK && canSendDecision(shard));
+  }
+
+  /** The outbox to a reachable {@code shard} drains even if none of its attempts can end. */
+  boolean canSendDecision(int shard) {
+    return term.context.isShardReachable(shard) && !transport.isCongested(shard);
+  }
+
+  /** Adds {@code attempt}, whose origin takes part in it even if it has none of the keys. */
+  void addAttempt(Attempt attempt) {
+    attempts.addEntry(attempt);
+    if (attempt.job.request().origin() != term.shard) {
+      getPart(attempt, attempt.job.request().origin());
+      term.memory.requests.addBytes(estimateForwardedBytes(attempt));
+    }
+  }
+
+  /** Records that the remote keys of {@code attempt} stay granted until its decisions arrive. */
+  void recordExecution(Attempt attempt) {
+    for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
+      Attempt.Part part = attempt.parts.get(partIndex);
+      long commandCount = transport.getSentCount(part.shard);
+      for (int index = 0; index < part.objects.size(); index++) {
+        RemoteObjects.Entry entry = part.objects.get(index);
+        entry.recordReport(entry.object, commandCount);
+      }
+    }
+  }
+
+  void removeAttempt(Attempt attempt) {
+    attempt.hasEnded = true;
+    attempts.removeEntry(term.shard, attempt.getId());
+    if (attempt.job.request().origin() != term.shard) {
+      term.memory.requests.addBytes(-estimateForwardedBytes(attempt));
+    }
+    scheduler.detachTicket(attempt);
+    advanceSuccessor(attempt);
+    if (attempt.batch != null) {
+      attempt.batch.close();
+    }
+    for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
+      Attempt.Part part = attempt.parts.get(partIndex);
+      discardGrant(part);
+      attemptCountsByShard[part.shard]--;
+      for (int index = 0; index < part.objects.size(); index++) {
+        remoteObjects.releaseEntry(part.objects.get(index));
+      }
+    }
+  }
+
+  private void advanceSuccessor(Attempt attempt) {
+    if (attempt.waitingSuccessor != null) {
+      scheduler.scheduleTicket(attempt.waitingSuccessor);
+      attempt.waitingSuccessor = null;
+    }
+  }
+
+  /** The session counts a request of this shard. */
+  private static long estimateForwardedBytes(Attempt attempt) {
+    return ATTEMPT_OVERHEAD_BYTES + attempt.job.call().payload().length;
+  }
+
+  private Attempt.Part getPart(Attempt attempt, int shard) {
+    Attempt.Part part = attempt.findPart(shard);
+    if (part == null) {
+      part = new Attempt.Part(shard);
+      attempt.parts.add(part);
+      attemptCountsByShard[shard]++;
+    }
+    return part;
+  }
+
+  /**
+   * Adds {@code addition}, and proposes a rank. If {@code keepsRank}, that is the present one where
+   * possible, and nothing overtakes the attempt.
+   */
+  void extendAttempt(Attempt attempt, RoutedFootprint addition, boolean keepsRank) {
+    attempt.footprint = attempt.footprint.merge(addition.getNames());
+    for (int partIndex = 0; partIndex < addition.getPartCount(); partIndex++) {
+      int owner = addition.getOwner(partIndex);
+      Footprint names = addition.getPart(partIndex);
+      if (owner == term.shard) {
+        attempt.localPart = attempt.localPart.merge(names);
+        continue;
+      }
+      Attempt.Part part = getPart(attempt, owner);
+      discardGrant(part);
+      part.footprint = part.footprint.merge(names);
+      List<ObjectName> keys = names.keys();
+      for (int index = 0; index < keys.size(); index++) {
+        part.objects.add(remoteObjects.acquireEntry(owner, keys.get(index)));
+      }
+    }
+    scheduler.attachTicket(
+        attempt,
+        new Footprint(
+            attempt.footprint.keys(),
+            attempt.localPart.deliveries(),
+            attempt.footprint.putChannels()));
+    if (keepsRank && scheduler.findLowestRank(attempt) <= attempt.getRank()) {
+      scheduler.enqueueTicket(attempt, attempt.getRank(), true);
+      sendProposals(attempt);
+    } else {
+      proposeRank(attempt, 0);
+    }
+  }
+
+  /**
+   * Moves {@code attempt} to a rank of at least {@code bound}. One that uses only this shard is a
+   * barrier, so that the next request of its session cannot overtake it.
+   */
+  private void proposeRank(Attempt attempt, long bound) {
+    long lowest = Math.max(attempt.getRank(), scheduler.findLowestRank(attempt));
+    attempt.batch = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
+    scheduler.enqueueTicket(attempt, attempt.batch.rank, attempt.parts.isEmpty());
+    advanceSuccessor(attempt);
+    for (int index = 0; index < attempt.parts.size(); index++) {
+      discardGrant(attempt.parts.get(index));
+    }
+    sendProposals(attempt);
+  }
+
+  private long createRank(long bound) {
+    return clock.createRank(bound, waitNanos / 2, term.context.nanoTime());
+  }
+
+  private static void discardGrant(Attempt.Part part) {
+    if (part.values != null) {
+      countGrant(part, -1);
+    }
+    part.values = null;
+    part.objectSizes = null;
+  }
+
+  private static void countGrant(Attempt.Part part, int change) {
+    for (int index = 0; index < part.objects.size(); index++) {
+      part.objects.get(index).grantCount += change;
+    }
+  }
+
+  /** Starts a new step on each participant that has no grant. */
+  private void sendProposals(Attempt attempt) {
+    attempt.step++;
+    attempt.proposalNanos = term.context.nanoTime();
+    attempt.lastCheckNanos = attempt.proposalNanos;
+    for (int index = 0; index < attempt.parts.size(); index++) {
+      Attempt.Part part = attempt.parts.get(index);
+      if (part.values == null) {
+        part.step = attempt.step;
+        sendProposal(attempt, part);
+      }
+    }
+    if (attempt.isGranted()) {
+      scheduler.scheduleTicket(attempt);
+    }
+  }
+
+  private void sendProposal(Attempt attempt, Attempt.Part part) {
+    sendProposal(attempt, part, /* canOmit= */ false);
+  }
+
+  /**
+   * Asks for a grant again. Once per step, it relies on a copy that another attempt has asked for.
+   */
+  private void requestValues(Attempt attempt, Attempt.Part part) {
+    boolean canOmit =
+        part.omissionStep != part.step
+            && part.objects.stream().anyMatch(entry -> entry.isRequested);
+    if (canOmit) {
+      part.omissionStep = part.step;
+    } else {
+      part.objects.forEach(entry -> entry.isRequested = entry.reservedBytes > 0);
+    }
+    sendProposal(attempt, part, canOmit);
+  }
+
+  private void sendProposal(Attempt attempt, Attempt.Part part, boolean canOmit) {
+    part.sentNanos = term.context.nanoTime();
+    RequestId request = attempt.job.request();
+    term.context.sendToShardImmediately(
+        part.shard,
+        new LinkMessage.Propose(
+            transport.getEpoch(part.shard),
+            clock.getReading(term.context.nanoTime()),
+            new Proposal(
+                attempt.getId(),
+                part.step,
+                attempt.getRank(),
+                part.footprint,
+                request.origin() == part.shard ? request : null),
+            attempt.job.turnChannels(),
+            attempt.affinity,
+            UNRESERVED_BYTES_PER_ATTEMPT / attempt.parts.size()
+                + UNRESERVED_BYTES_PER_KEY * part.objects.size()
+                + part.countReservedBytes(),
+            canOmit));
+  }
+
+  void handleVote(Attempt attempt, long rank) {
+    if (rank > attempt.getRank()) {
+      proposeRank(attempt, rank);
+    }
+  }
+
+  /** Records that {@code part} has granted its present step, as of {@code receivedCount}. */
+  void handleGrant(
+      Attempt attempt, Attempt.Part part, LinkMessage.GrantedValues values, long receivedCount) {
+    List<LinkMessage.KeyState> keys = values.objects();
+    for (int index = 0; index < keys.size(); index++) {
+      if (keys.get(index).isOmitted() && !part.objects.get(index).isKnown(receivedCount)) {
+        requestValues(attempt, part);
+        return;
+      }
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      if (!keys.get(index).isOmitted()) {
+        part.objects.get(index).recordReport(keys.get(index).object(), receivedCount);
+      }
+    }
+    part.values = values;
+    part.objectSizes = null;
+    countGrant(part, 1);
+  }
+
+  /**
+   * Reserves memory for the values of which {@code attempt} has only the sizes, and asks for them.
+   * Returns false if other attempts have exhausted the pool.
+   */
+  boolean tryRequestValues(Attempt attempt) {
+    if (term.memory.grantedValues.getPool().getFreeBytes() + attempt.countReservedBytes() <= 0) {
+      return false;
+    }
+    for (Attempt.Part part : attempt.parts) {
+      List<Integer> sizes = part.objectSizes;
+      if (sizes != null) {
+        for (int index = 0; index < sizes.size(); index++) {
+          remoteObjects.reserveBytes(part.objects.get(index), sizes.get(index));
+        }
+        part.objectSizes = null;
+        requestValues(attempt, part);
+      }
+    }
+    return true;
+  }
+
+  /** Repeats the proposals that {@code shard} has not granted. */
+  public void handleReset(int shard) {
+    if (attemptCountsByShard[shard] > 0) {
+      for (Attempt attempt : copyAttempts()) {
+        Attempt.Part part = attempt.findPart(shard);
+        if (part != null && part.values == null) {
+          sendProposal(attempt, part);
+        }
+      }
+    }
+  }
+
+  /** Repeats the proposals of old attempts, unless {@code abortIfStalled} returns true. */
+  void handleTick(Predicate<Attempt> abortIfStalled) {
+    long nowNanos = term.context.nanoTime();
+    waitNanos = 0;
+    List<Attempt> dueAttempts = new ArrayList<>();
+    for (Attempt attempt : attempts.copyEntries()) {
+      if (!attempt.parts.isEmpty()) {
+        waitNanos = Math.max(waitNanos, nowNanos - attempt.proposalNanos);
+      }
+      if (nowNanos - attempt.lastCheckNanos >= REPEAT_INTERVAL_NANOS
+          || (nowNanos - attempt.proposalNanos >= REPEAT_INTERVAL_NANOS
+              && hasDueProposal(attempt))) {
+        dueAttempts.add(attempt);
+      }
+    }
+    dueAttempts.sort(ID_ORDER);
+    for (Attempt attempt : dueAttempts) {
+      if (!abortIfStalled.test(attempt)) {
+        attempt.lastCheckNanos = nowNanos;
+        for (Attempt.Part part : attempt.parts) {
+          if (isProposalDue(attempt, part)) {
+            sendProposal(attempt, part);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasDueProposal(Attempt attempt) {
+    for (Attempt.Part part : attempt.parts) {
+      if (isProposalDue(attempt, part)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isProposalDue(Attempt attempt, Attempt.Part part) {
+    long intervalCount = (term.context.nanoTime() - part.sentNanos) / REPEAT_INTERVAL_NANOS;
+    return part.values == null
+        && intervalCount > 0
+        && roundTrips.confirmRoundTrip(part.shard, part.sentNanos)
+        && intervalCount > attempt.countReservedBytes() / BYTES_PER_REPEAT_INTERVAL;
+  }
+}

@@ -1,0 +1,193 @@
+package lockstep.shard.leader.transaction.origin;
+
+import java.util.List;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.shard.LinkMessage;
+import lockstep.shard.leader.session.RequestSizes;
+import lockstep.shard.leader.session.RunningRequest;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.transaction.coordinator.LocalRequest;
+import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction that could not commit in one step, in the memory of its origin's leader. */
+final class RunningTransaction extends RunningRequest implements LocalRequest {
+  final long id;
+  final RequestId request;
+  final Operation.Transact operation;
+  final boolean failsFast;
+
+  /** The code of the call, which the shard may evict while the transaction waits. */
+  final byte @Nullable [] bundle;
+
+  /** See {@code LeaderMemory.estimateExchangedBytes}. */
+  final long exchangedBytes;
+
+  private final OriginLeader origin;
+
+  /** Only {@link WaitQueue#changeState} assigns it. */
+  TransactionState state = TransactionState.Unassigned.INSTANCE;
+
+  /** Whether {@link #exchangedBytes} count against their pool. */
+  boolean isCharged;
+
+  /** The neighbours of an ordered call in {@link OrderedCalls}. */
+  @Nullable RunningTransaction predecessor;
+
+  @Nullable RunningTransaction successor;
+
+  /** The client's prediction, and what runs of this call have discovered. */
+  Footprint footprint = Footprint.EMPTY;
+
+  /** The part of {@link #footprint} that the last run certainly needed, or null before a run. */
+  private @Nullable Footprint needed;
+
+  /** Whether a run has used a delivery that {@link #dropUnreachableDeliveries} had dropped. */
+  private boolean needsAllDeliveries;
+
+  /** Halves whenever guesses had to be dropped, so that the call ends up using none. */
+  private int maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
+
+  /** Whether leaders must no longer add their own predictions to {@link #footprint}. */
+  boolean isRetry;
+
+  /** How often the transaction has been given to a coordinator. */
+  int forwardCount;
+
+  /** How often it has parked for another reason than a full channel. */
+  int parkCount;
+
+  /** The channel that this transaction last waited for room in. */
+  @Nullable ObjectName fullChannel;
+
+  /** The channels on which it has waited for the earlier parked writes. Immutable. */
+  List<ObjectName> turnChannels = List.of();
+
+  /** See {@link LinkMessage.Probe#waitRank}. */
+  long waitRank = Long.MAX_VALUE;
+
+  RunningTransaction(
+      OriginLeader origin,
+      long id,
+      RequestId request,
+      Operation.Transact operation,
+      boolean failsFast,
+      byte @Nullable [] bundle,
+      long exchangedBytes) {
+    super(RequestSizes.estimateBytes(operation));
+    this.origin = origin;
+    this.id = id;
+    this.request = request;
+    this.operation = operation;
+    this.failsFast = failsFast;
+    this.bundle = bundle;
+    this.exchangedBytes = exchangedBytes;
+  }
+
+  /** Returns the message that gives the transaction to its next coordinator, on {@code names}. */
+  LinkMessage.Forward createJob(Footprint names) {
+    List<DeliveryId> deliveries = operation.listAllDeliveries();
+    return new LinkMessage.Forward(
+        request,
+        ++forwardCount,
+        operation.call(),
+        names,
+        turnChannels,
+        operation.unadmittedPuts(),
+        isRetry || operation.isOrdered(),
+        !failsFast && !operation.areKeysPredicted(),
+        maxGuessCount,
+        names.deliveries().size() < deliveries.size() ? deliveries : List.of());
+  }
+
+  /** Updates {@link #footprint} from the runs of an aborted attempt. */
+  void recordRuns(LinkMessage.AbortCause cause) {
+    if (cause.needed() == null) {
+      return;
+    }
+    needed = cause.needed();
+    if (cause.reason() == LinkMessage.AbortReason.TOO_MANY_NAMES) {
+      dropUnneededNames();
+    }
+    footprint = createNeededFootprint().addNames(footprint).addNames(cause.discovered());
+  }
+
+  /** Returns the channels that the last run certainly put on. */
+  List<ObjectName> listNeededChannels() {
+    return needed == null ? List.of() : needed.putChannels();
+  }
+
+  /** Drops the names that are only predicted or guessed, and returns whether there may be any. */
+  boolean dropUnneededNames() {
+    Footprint remaining = createNeededFootprint();
+    int droppedCount = footprint.countNames() - remaining.countNames();
+    if (droppedCount > 0 && needed != null) {
+      maxGuessCount = Math.min(maxGuessCount, droppedCount) / 2;
+    }
+    footprint = remaining;
+    boolean usedLeaderPredictions = !isRetry;
+    isRetry = true;
+    return droppedCount > 0 || usedLeaderPredictions;
+  }
+
+  /** Returns whether it has dropped a delivery. The call may capture one and not use it. */
+  boolean dropUnreachableDeliveries(Term term) {
+    List<DeliveryId> remaining =
+        footprint.deliveries().stream()
+            .filter(
+                delivery ->
+                    term.context.isShardReachable(term.shardMap.getOwner(delivery.channel())))
+            .toList();
+    if (needsAllDeliveries || remaining.size() == footprint.deliveries().size()) {
+      return false;
+    }
+    footprint = new Footprint(footprint.keys(), remaining, footprint.putChannels());
+    return true;
+  }
+
+  void restoreDeliveries() {
+    needsAllDeliveries = true;
+    footprint =
+        new Footprint(List.of(), operation.listAllDeliveries(), List.of()).addNames(footprint);
+  }
+
+  /** Undoes {@link #dropUnneededNames} for the client's prediction. */
+  void restorePrediction() {
+    footprint =
+        footprint.addNames(new Footprint(operation.keys(), List.of(), operation.putChannels()));
+    maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
+  }
+
+  private Footprint createNeededFootprint() {
+    Footprint fixed =
+        new Footprint(
+            operation.isOrdered() ? operation.keys() : List.of(),
+            footprint.deliveries(),
+            List.of());
+    return needed == null ? fixed : fixed.addNames(needed);
+  }
+
+  @Override
+  public @Nullable LocalRequest getPredecessor() {
+    return predecessor;
+  }
+
+  @Override
+  public long getLocalAttemptId() {
+    return state instanceof TransactionState.Local local ? local.attemptId() : 0;
+  }
+
+  @Override
+  public void handleDeclined(LinkMessage.AbortCause cause) {
+    origin.restartTransaction(this, cause);
+  }
+
+  @Override
+  protected void stop() {
+    origin.forgetTransaction(this);
+  }
+}

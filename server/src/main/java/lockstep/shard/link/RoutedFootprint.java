@@ -1,0 +1,84 @@
+package lockstep.shard.link;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardMap;
+
+/** A footprint whose names are grouped by their owners, in the order of each owner's first name. */
+public final class RoutedFootprint {
+  private final Footprint names;
+  private int[] owners = new int[4];
+  private Footprint[] parts = new Footprint[4];
+  private int partCount;
+
+  public RoutedFootprint(Footprint names, ShardMap shardMap) {
+    this.names = names;
+    for (int index = 0; index < names.keys().size(); index++) {
+      ObjectName key = names.keys().get(index);
+      getOrAddPart(shardMap.getOwner(key)).keys().add(key);
+    }
+    for (int index = 0; index < names.deliveries().size(); index++) {
+      DeliveryId delivery = names.deliveries().get(index);
+      getOrAddPart(shardMap.getOwner(delivery.channel())).deliveries().add(delivery);
+    }
+    for (int index = 0; index < names.putChannels().size(); index++) {
+      ObjectName channel = names.putChannels().get(index);
+      getOrAddPart(shardMap.getOwner(channel)).putChannels().add(channel);
+    }
+  }
+
+  public Footprint getNames() {
+    return names;
+  }
+
+  public int getPartCount() {
+    return partCount;
+  }
+
+  public int getOwner(int index) {
+    return owners[index];
+  }
+
+  public Footprint getPart(int index) {
+    return parts[index];
+  }
+
+  public int[] copyOwners() {
+    return Arrays.copyOf(owners, partCount);
+  }
+
+  /** Returns the names that {@code shard} owns, which may be none. */
+  public Footprint findPart(int shard) {
+    for (int index = 0; index < partCount; index++) {
+      if (owners[index] == shard) {
+        return parts[index];
+      }
+    }
+    return Footprint.EMPTY;
+  }
+
+  private Footprint getOrAddPart(int owner) {
+    Footprint part = findPart(owner);
+    if (!part.isEmpty()) {
+      return part;
+    } else if (partCount == parts.length) {
+      owners = Arrays.copyOf(owners, 2 * partCount);
+      parts = Arrays.copyOf(parts, 2 * partCount);
+    }
+    owners[partCount] = owner;
+    parts[partCount] =
+        new Footprint(
+            createPartList(names.keys()),
+            createPartList(names.deliveries()),
+            createPartList(names.putChannels()));
+    return parts[partCount++];
+  }
+
+  /** Returns an empty list to which the elements of {@code elements} can be added. */
+  private static <T> List<T> createPartList(List<T> elements) {
+    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
+  }
+}
