@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts on {@code channel} that a client started before a transaction, and that the channel's shard
+ * Puts or takes on {@code channel} that a client started before a transaction, and that the channel's shard
  * may not have admitted. A run that puts there gets {@link Result.ChannelFull} at once.
  *
  * @param areBlocked whether they wait for room. A run that acknowledges a value of the channel then

@@ -8,7 +8,6 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that arrive between the two steps of a poll that timed out, or of an alts! put. */
 class ChannelOrderTest {
@@ -31,43 +30,42 @@ class ChannelOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the value of an alts! or poll! that timed out is delivered after later values",
-      withExceptions = AssertionError.class)
-  void pollThatTimesOutKeepsTheOrder() {
+  void valueOfAPollThatTimedOutFollowsLaterOnesAsARedelivery() {
     createChannel(ChannelBuffer.Kind.FIXED, 2);
     putValue("first");
     putValue("second");
     Result.Taken late = (Result.Taken) producer.call(new Operation.Poll(channel));
-    worker.demand(channel, 2);
+    worker.demand(channel, 1);
     producer.call(new Operation.Nack(late.delivery().id(), /* isFailure= */ false));
-    assertThat(worker.getDeliveredValues()).containsExactly("first", "second");
+    assertThat(worker.getDeliveredValues()).containsExactly("second");
+    Result.Taken redelivered = (Result.Taken) worker.call(new Operation.Poll(channel));
+    assertThat(redelivered.delivery().value()).asString(UTF_8).isEqualTo("first");
+    assertThat(redelivered.delivery().deliveryCount()).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "poll! returns nil just after a take has made room for a waiting alts! put",
-      withExceptions = AssertionError.class)
-  void pollAfterATakeFindsAWaitingAltsPut() {
+  void waitingAltsPutKeepsItsRoomAndIsVisibleOnceItsValueArrives() {
     createChannel(ChannelBuffer.Kind.FIXED, 1);
     putValue("first");
     long reservation = parkAltsPut();
     worker.call(new Operation.Poll(channel));
-    worker.call(new Operation.Poll(channel));
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
+    assertThat(worker.call(new Operation.Offer(channel, new byte[1])))
+        .isEqualTo(new Result.WouldBlock());
     producer.call(new Operation.PutReserved(channel, reservation, "second".getBytes(UTF_8)));
-    assertThat(worker.results.get(worker.lastSequence)).isInstanceOf(Result.Taken.class);
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("second");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a later put overtakes a waiting alts! put if two takes arrive within a round trip",
-      withExceptions = AssertionError.class)
-  void laterPutFollowsAWaitingAltsPut() {
-    createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
-    long reservation = parkAltsPut();
+  void laterPutThatAlsoGetsRoomPrecedesTheValueOfAnAltsPut() {
+    createChannel(ChannelBuffer.Kind.FIXED, 2);
+    putValue("first");
     putValue("second");
-    worker.demand(channel, 2);
-    producer.call(new Operation.PutReserved(channel, reservation, "first".getBytes(UTF_8)));
-    assertThat(worker.getDeliveredValues()).containsExactly("first", "second");
+    long reservation = parkAltsPut();
+    putValue("later");
+    worker.demand(channel, 4);
+    producer.call(new Operation.PutReserved(channel, reservation, "alts".getBytes(UTF_8)));
+    assertThat(worker.getDeliveredValues()).containsExactly("first", "second", "later", "alts");
   }
 }

@@ -12,6 +12,7 @@ import lockstep.client.session.ResultHandler;
 import lockstep.handle.Handles;
 import lockstep.handle.Procedure;
 import lockstep.protocol.Call;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Envelope;
@@ -28,7 +29,8 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
 
   @Override
   public Cancellable startTake(Consumer<TakeOutcome> receiver) {
-    return source.startTake(receiver);
+    LocalTransaction.checkClusterAccess(source);
+    return source.channels.core.takeForConsumer(source.getName(), TakeOutcome.createHandler(receiver));
   }
 
   @Override

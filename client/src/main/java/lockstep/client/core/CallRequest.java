@@ -109,7 +109,7 @@ final class CallRequest extends Request {
 
   private void followChannelOperations(ShardSession session) {
     session.takers.sendDemand();
-    for (ChannelQueue queue : session.channels.listQueuesWithUnadmittedPuts()) {
+    for (ChannelQueue queue : session.channels.listQueuesWithUnadmittedEntries()) {
       earlierPuts = earlierPuts == null ? new EarlierPuts(this) : earlierPuts;
       earlierPuts.addQueue(queue);
     }

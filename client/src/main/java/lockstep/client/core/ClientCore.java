@@ -189,8 +189,19 @@ public final class ClientCore {
    * cancellation waits for the shard if the take was sent, and the take may get a value instead.
    */
   public Cancellable take(ObjectName channel, TakeHandler handler) {
-    Take take = new Take(commands, channel, handler);
-    commands.addTake(take, channel);
+    return startTake(new Take(commands, channel, /* precedesTransactions= */ true, handler));
+  }
+
+  /**
+   * Like {@link #take}, but the put of a later transaction can pass it. The application does not
+   * know when a consumer takes, and each transaction of its handlers would list the channel.
+   */
+  public Cancellable takeForConsumer(ObjectName channel, TakeHandler handler) {
+    return startTake(new Take(commands, channel, /* precedesTransactions= */ false, handler));
+  }
+
+  private Cancellable startTake(Take take) {
+    commands.addTake(take, take.channel);
     return take;
   }
 

@@ -14,7 +14,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage;
 
 /** The session on one shard, with the channel queues, takers and watches that use it. */
-final class ShardSession implements ClientSession.Listener {
+final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand {
   final ClientSession requests;
   final ChannelQueues channels;
   final Takers takers;
@@ -24,7 +24,7 @@ final class ShardSession implements ClientSession.Listener {
   ShardSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
     this.shard = shard;
     requests = new ClientSession(shard.index, shard, this, commands, random);
-    channels = new ChannelQueues(requests, commands, this::isDemandDelayed);
+    channels = new ChannelQueues(requests, commands, this);
     takers = new Takers(requests, channels, commands.scheduler, commands.budget.deliveries);
     watches = new WatchSubscriptions(requests, commands.scheduler, commands.budget);
   }
@@ -58,8 +58,16 @@ final class ShardSession implements ClientSession.Listener {
     }
   }
 
-  private boolean isDemandDelayed(ObjectName channel) {
-    return takers.isDemandDelayed(channel);
+  @Override
+  public boolean isDelayed(ObjectName channel) {
+    TakeQueue queue = takers.findQueue(channel);
+    return queue != null && queue.delaysDemand();
+  }
+
+  @Override
+  public boolean isAdmitted(ObjectName channel) {
+    TakeQueue queue = takers.findQueue(channel);
+    return queue == null || queue.isDemandAdmitted();
   }
 
   @Override

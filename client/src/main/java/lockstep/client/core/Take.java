@@ -26,6 +26,7 @@ final class Take extends RoutedCommand implements Cancellable {
 
   private final CommandQueue commands;
   private final TakeHandler handler;
+  private final boolean precedesTransactions;
   private @Nullable Takers takers;
   final ObjectName channel;
   State state = State.STARTING;
@@ -36,10 +37,11 @@ final class Take extends RoutedCommand implements Cancellable {
   /** The request that carries this take's unit of demand, or null while it has none. */
   @Nullable Request demandRequest;
 
-  Take(CommandQueue commands, ObjectName channel, TakeHandler handler) {
+  Take(CommandQueue commands, ObjectName channel, boolean precedesTransactions, TakeHandler handler) {
     super(ClientScheduler.NEVER);
     this.commands = commands;
     this.channel = channel;
+    this.precedesTransactions = precedesTransactions;
     this.handler = handler;
   }
 
@@ -51,7 +53,11 @@ final class Take extends RoutedCommand implements Cancellable {
   @Override
   void start(Router router) {
     ShardSession session = router.getShard(channel).getSession();
-    session.channels.startInOrder(this, channel, () -> joinTakers(session));
+    if (precedesTransactions) {
+      session.channels.startTake(this, channel, () -> joinTakers(session));
+    } else {
+      session.channels.startInOrder(this, channel, () -> joinTakers(session));
+    }
   }
 
   private void joinTakers(ShardSession session) {

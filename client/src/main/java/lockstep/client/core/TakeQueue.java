@@ -92,6 +92,14 @@ final class TakeQueue {
     return state != State.ACTIVE && !(requestedTakes.isEmpty() && unrequestedTakes.isEmpty());
   }
 
+  /** Ignores the takes that wait for the budget. The shard admits demand in order. */
+  boolean isDemandAdmitted() {
+    Request request = requestedTakes.isEmpty() ? null : requestedTakes.getLast().demandRequest;
+    return !delaysDemand()
+        && (!isChanged || unrequestedTakes.isEmpty())
+        && (request == null || !request.isHandlerPending());
+  }
+
   void add(Take take) {
     take.firstSequence = session.getNextSequence();
     unrequestedTakes.add(take);
@@ -228,6 +236,7 @@ final class TakeQueue {
       } else if (takers.getReattachCount() != initialReattachCount) {
         renewPromiseDemand();
       }
+      takers.channels.advanceQueue(channel);
     }
 
     /** The request was cancelled, or the session ended, which resets all demand. */
@@ -308,7 +317,7 @@ final class TakeQueue {
               () -> {
                 state = State.ACTIVE;
                 resetDemand();
-                takers.channels.resumeWrites(channel);
+                takers.channels.advanceQueue(channel);
               }));
     }
   }

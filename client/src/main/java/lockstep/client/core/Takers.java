@@ -102,9 +102,8 @@ final class Takers {
     return parked != null && parked.wasEmpty;
   }
 
-  boolean isDemandDelayed(ObjectName channel) {
-    TakeQueue queue = queues.isEmpty() ? null : queues.get(channel);
-    return queue != null && queue.delaysDemand();
+  @Nullable TakeQueue findQueue(ObjectName channel) {
+    return queues.isEmpty() ? null : queues.get(channel);
   }
 
   void markChanged(TakeQueue queue) {
@@ -146,6 +145,9 @@ final class Takers {
     while ((queue = changedQueues.poll()) != null) {
       queue.isChanged = false;
       queue.adjustDemand();
+      if (queue.isDemandAdmitted()) {
+        channels.scheduleAdvance(queue.channel);
+      }
       if (queue.isUnused()) {
         queues.remove(queue.channel, queue);
       }

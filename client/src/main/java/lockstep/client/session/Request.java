@@ -163,7 +163,10 @@ public class Request extends ClientCommand implements Cancellable {
   public final void complete(Result result) {
     ResultHandler pendingHandler = handler;
     if (resolution != null) {
-      resolution.complete(result);
+      resolution.complete(
+          result instanceof Result.ShardUnreachable ? new Result.NotApplied() : result);
+    } else if (result instanceof Result.ShardUnreachable unreachable) {
+      fail(RequestFailure.createUnreachable(unreachable.shard()));
     } else if (result instanceof Result.NotApplied) {
       fail(RequestFailure.createUnavailable(describeAbandonment()));
     } else if (pendingHandler != null) {

@@ -131,14 +131,76 @@ class QueuedPutsTest {
             Operation.Put.class, Operation.AddDemand.class, Operation.Put.class);
   }
 
-  @Test
-  void putFollowsATakeThatWaitsForTheResetOfDemand() {
+  /** Starts a take whose demand waits for the answer to request 2. */
+  private void takeDuringResetOfDemand() {
     client.take(CHANNEL, handler);
     leader.acceptAttach();
     leader.reply(1, DONE);
     leader.send(new ServerMessage.ChannelDrained(0, ScriptedCluster.SESSION_ID, CHANNEL, 2));
     assertThat(leader.drainOperations()).endsWith(new Operation.CancelDemand(CHANNEL));
     client.take(CHANNEL, handler);
+  }
+
+  @Test
+  void pollFollowsATakeThatWaitsForTheResetOfDemand() {
+    takeDuringResetOfDemand();
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations()).isEmpty();
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(Operation.AddDemand.class, Operation.Poll.class);
+  }
+
+  @Test
+  void transactionFollowsATakeThatWaitsForTheResetOfDemand() {
+    takeDuringResetOfDemand();
+    assertThat(submitOperation(createTransaction(1, List.of(), List.of(CHANNEL)))).isEmpty();
+    leader.reply(2, DONE);
+    assertThat(leader.drainOperations())
+        .containsExactly(new Operation.AddDemand(CHANNEL, 1, 1), BARRIER);
+    leader.reply(3, DONE);
+    assertThat(getUnadmittedPuts(leader.drainOperations())).isEmpty();
+  }
+
+  @Test
+  void transactionListsATakeUntilItsDemandIsAnswered() {
+    client.take(CHANNEL, handler);
+    leader.acceptAttach();
+    leader.drain();
+    assertThat(getListedChannels(submitDosync(List.of()))).containsExactly(CHANNEL);
+    leader.reply(1, DONE);
+    assertThat(getListedChannels(submitDosync(List.of()))).isEmpty();
+  }
+
+  @Test
+  void transactionFollowsATakeThatWaitsBehindPutsButNoLaterTake() {
+    queueOnePut();
+    client.take(CHANNEL, handler);
+    submitOperation(createTransaction(1, List.of(), List.of(CHANNEL)));
+    List.of(1L, 2L, 3L).forEach(sequence -> leader.reply(sequence, DONE));
+    assertThat(leader.drainOperations())
+        .hasExactlyElementsOfTypes(
+            Operation.Put.class, Operation.AddDemand.class, Operation.CancelReservation.class);
+    client.take(CHANNEL, handler);
+    leader.reply(4, DONE);
+    assertThat(leader.drainOperations()).hasExactlyElementsOfTypes(Operation.AddDemand.class);
+    leader.reply(5, DONE);
+    leader.reply(6, DONE);
+    assertThat(getUnadmittedPuts(leader.drainOperations())).isEmpty();
+  }
+
+  @Test
+  void transactionListsNeitherAConsumersTakeNorOneThatWasNeverSent() {
+    client.takeForConsumer(CHANNEL, handler);
+    leader.acceptAttach();
+    client.take(ObjectName.of("other"), handler).cancel();
+    leader.drain();
+    assertThat(getListedChannels(submitDosync(List.of()))).isEmpty();
+  }
+
+  @Test
+  void putFollowsATakeThatWaitsForTheResetOfDemand() {
+    takeDuringResetOfDemand();
     assertThat(submitOperation(new Operation.Put(CHANNEL, new byte[1]))).isEmpty();
     leader.reply(2, DONE);
     assertThat(leader.drainOperations())

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lockstep.client.core.Selection.Clause;
 import lockstep.client.core.Selection.Mode;
+import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -97,6 +98,13 @@ class SelectionTest {
     assertThat(handler.events).isEmpty();
     leader.reply(poll, new Result.Taken(VALUE));
     assertThat(handler.events).containsExactly("value 1");
+  }
+
+  @Test
+  void defaultDoesNotWinIfALostShardMayHaveMadeAClauseReady() {
+    startCall(Mode.DEFAULT, createTake(EVENTS, handler));
+    leader.reply(expectRequest(POLL), new Result.ShardUnreachable(1));
+    assertThat(handler.events).containsExactly(RequestFailure.Kind.SHARD_UNREACHABLE);
   }
 
   @ParameterizedTest

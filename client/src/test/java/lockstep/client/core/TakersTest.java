@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import lockstep.client.channel.queue.ChannelQueue;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
@@ -275,6 +276,26 @@ class TakersTest {
     assertThat(handler.failure.resolution()).isCompletedWithValue(new Result.NotApplied());
   }
 
+  @Test
+  void pollOfferAndReservationThatDependOnALostShardFail() {
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    client.submit(new Operation.Offer(CHANNEL, new byte[0]), null, NO_TIMEOUT, handler);
+    client.reserve(CHANNEL, false, NO_TIMEOUT, handler);
+    leader.acceptAttach();
+    List.of(1L, 2L, 3L).forEach(sequence -> leader.reply(sequence, new Result.ShardUnreachable(1)));
+    assertThat(handler.events).hasSize(3).containsOnly(RequestFailure.Kind.SHARD_UNREACHABLE);
+  }
+
+  @Test
+  void offerThatIsRefusedForALostShardAfterItsTimeoutHadNoEffect() {
+    Operation offer = new Operation.Offer(CHANNEL, new byte[0]);
+    client.submit(offer, null, TimeUnit.SECONDS.toNanos(1), handler);
+    leader.acceptAttach();
+    cluster.advanceMillis(1500);
+    leader.reply(1, new Result.ShardUnreachable(1));
+    assertThat(handler.failure.resolution()).isCompletedWithValue(new Result.NotApplied());
+  }
+
   /** Leaves request 1, a poll that has timed out, unanswered. */
   private void expirePoll() {
     client.poll(CHANNEL, TimeUnit.SECONDS.toNanos(1), new RecordingHandler());
@@ -319,7 +340,10 @@ class TakersTest {
     expirePoll();
     client.take(CHANNEL, handler);
     client.submit(operation, null, NO_TIMEOUT, new RecordingHandler());
+    cluster.advanceMillis(0);
+    leader.reply(2, DONE);
     assertThat(leader.drainOperations())
+        .filteredOn(sent -> !sent.equals(ChannelQueue.createBarrier(CHANNEL)))
         .hasExactlyElementsOfTypes(Operation.AddDemand.class, operation.getClass());
   }
 

@@ -90,7 +90,7 @@ final class TaskDriver {
           }
         };
     return () -> {
-      var unused = client.take(TASK_CHANNEL, new Worker(client, keys, onAcknowledged));
+      var unused = client.takeForConsumer(TASK_CHANNEL, new Worker(client, keys, onAcknowledged));
       byte[] value = new byte[TASK_BYTES];
       value[0] = 1;
       submitOperation(producer, new Operation.Put(TASK_CHANNEL, value), result -> {});

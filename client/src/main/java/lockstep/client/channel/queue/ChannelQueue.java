@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * for room passes the writes before it once those are <em>blocked</em>, since they may be waiting
  * for it. A <em>barrier</em> shows that: it is a request without effect, whose reply precedes that
  * of a parked put and follows that of any other.
+ *
+ * <p>A transaction reaches the channel through another session, so it waits for the shard to admit
+ * the earlier puts, and also the demand of the earlier takes: a dropping or sliding buffer would
+ * otherwise drop a value for which a take is about to make room.
  */
 public final class ChannelQueue implements Request.Holder {
 
@@ -58,9 +62,9 @@ public final class ChannelQueue implements Request.Holder {
   /** {@code action} starts a command other than a write. */
   private record Entry(ClientCommand command, @Nullable Runnable action) {}
 
-  /** A transaction that waits for the admission of the puts up to {@code putNumber}. */
+  /** A transaction that waits for the admission of the entries up to {@code number}. */
   private record Follower(
-      Request transaction, long putNumber, boolean passesBlockedPuts, Runnable action) {}
+      Request transaction, long number, boolean passesBlockedPuts, Runnable action) {}
 
   final ObjectName channel;
   private final ChannelQueues owner;
@@ -79,11 +83,16 @@ public final class ChannelQueue implements Request.Holder {
   private final ArrayDeque<ChannelWrite> submittedWrites = new ArrayDeque<>(2);
 
   private final PriorityQueue<Follower> followers =
-      new PriorityQueue<>(1, Comparator.comparingLong(Follower::putNumber));
+      new PriorityQueue<>(1, Comparator.comparingLong(Follower::number));
 
   private Mode mode = Mode.SENDING;
   private long lastNumber;
   private long lastPutNumber;
+  private long lastTakeNumber;
+
+  /** The shard has the demand of the takes up to this number. */
+  private long admittedTakeNumber;
+
   private long submissionCount;
   private int parkedCount;
 
@@ -144,6 +153,12 @@ public final class ChannelQueue implements Request.Holder {
     advance();
   }
 
+  /** Like {@link #addCommand}, for a take that later transactions follow. */
+  void addTake(ClientCommand take, Runnable action) {
+    lastTakeNumber = lastNumber + 1;
+    addCommand(take, action);
+  }
+
   /** Deletes the channel, and then ends the writes that the deletion has passed. */
   void addDeletion(Request deletion) {
     long number = lastNumber + 1;
@@ -198,10 +213,22 @@ public final class ChannelQueue implements Request.Holder {
     boolean hasProgress = true;
     while (hasProgress) {
       updateMode();
+      if (admittedTakeNumber < lastTakeNumber && owner.demand.isAdmitted(channel)) {
+        admittedTakeNumber = Math.max(admittedTakeNumber, findLastStartedNumber());
+      }
       hasProgress = tryStartFirstEntry() || tryResumeFollower() || trySubmitBarrier();
     }
     isAdvancing = false;
-    owner.updateQueue(this, !hasAdmittedPuts(lastPutNumber), isIdle());
+    owner.updateQueue(this, !isAdmitted(getLastFollowedNumber()), isIdle());
+  }
+
+  private long getLastFollowedNumber() {
+    return Math.max(lastPutNumber, lastTakeNumber);
+  }
+
+  /** Returns the number up to which all entries have left. */
+  private long findLastStartedNumber() {
+    return Math.min(lastNumber, findFirstNumber() - 1);
   }
 
   private void updateMode() {
@@ -241,6 +268,8 @@ public final class ChannelQueue implements Request.Holder {
     Runnable action = first.getValue().action;
     if (action == null) {
       return trySubmitWrite((ChannelWrite) first.getValue().command);
+    } else if (owner.demand.isDelayed(channel)) {
+      return false;
     }
     removeEntry(first.getKey());
     action.run();
@@ -249,7 +278,7 @@ public final class ChannelQueue implements Request.Holder {
 
   /** Returns whether writes wait for the answer to a request that does not need room. */
   private boolean isPaused() {
-    return deletionCount > 0 || owner.isDemandDelayed.test(channel);
+    return deletionCount > 0 || owner.demand.isDelayed(channel);
   }
 
   private boolean trySubmitWrite(ChannelWrite write) {
@@ -353,17 +382,17 @@ public final class ChannelQueue implements Request.Holder {
   }
 
   private boolean trySubmitBarrier() {
-    boolean awaitsSubmittedPut =
-        !followers.isEmpty() && followers.element().putNumber < findFirstNumber();
+    boolean awaitsAdmission = !followers.isEmpty() && followers.element().number < findFirstNumber();
     if (isBarrierPending
         || session.isClosing()
         || isPaused()
-        || !(isBarrierDue || awaitsSubmittedPut || !passingEntries.isEmpty())) {
+        || !(isBarrierDue || awaitsAdmission || !passingEntries.isEmpty())) {
       return false;
     }
     isBarrierDue = false;
     isBarrierPending = true;
     long number = lastNumber;
+    long startedNumber = findLastStartedNumber();
     long submissionNumber = submissionCount;
     session.submitBound(
         createBarrier(channel),
@@ -371,6 +400,7 @@ public final class ChannelQueue implements Request.Holder {
           @Override
           public void handleResult(Result result) {
             markParked(submissionNumber);
+            admittedTakeNumber = Math.max(admittedTakeNumber, startedNumber);
             advance();
             passBlockedWrites(number, result);
             finishBarrier();
@@ -415,7 +445,7 @@ public final class ChannelQueue implements Request.Holder {
         action.run();
       }
     }
-    removeFollowers(follower -> follower.passesBlockedPuts && follower.putNumber <= number)
+    removeFollowers(follower -> follower.passesBlockedPuts && follower.number <= number)
         .forEach(follower -> follower.action.run());
   }
 
@@ -452,14 +482,15 @@ public final class ChannelQueue implements Request.Holder {
     return entries.isEmpty() ? Long.MAX_VALUE : entries.firstKey();
   }
 
-  /** Returns whether each put up to {@code putNumber} has been admitted, or has ended. */
-  boolean hasAdmittedPuts(long putNumber) {
-    return putNumber < findFirstNumber()
-        && (submittedWrites.isEmpty() || putNumber < submittedWrites.element().number);
+  /** Returns whether each put and take up to {@code number} has been admitted, or has ended. */
+  boolean isAdmitted(long number) {
+    return number < findFirstNumber()
+        && Math.min(number, lastTakeNumber) <= admittedTakeNumber
+        && (submittedWrites.isEmpty() || number < submittedWrites.element().number);
   }
 
-  /** Returns the number of the last put, which a transaction that starts now must follow. */
-  long listLastPut() {
+  /** Returns the number of the last put or take, which a new transaction must follow. */
+  long listLastOperation() {
     long now = scheduler.getTime();
     firstListingTime = Math.min(firstListingTime, now);
     if (now - firstListingTime >= PARKED_PUT_DELAY_NANOS && !submittedWrites.isEmpty()) {
@@ -468,21 +499,21 @@ public final class ChannelQueue implements Request.Holder {
       isBarrierDue = true;
       advance();
     }
-    return lastPutNumber;
+    return getLastFollowedNumber();
   }
 
   /**
-   * Runs {@code action} once {@link #hasAdmittedPuts} holds or, with {@code passesBlockedPuts}, the
+   * Runs {@code action} once {@link #isAdmitted} holds or, with {@code passesBlockedPuts}, the
    * writes are blocked.
    */
-  void followPuts(Request transaction, long putNumber, boolean passesBlockedPuts, Runnable action) {
-    followers.add(new Follower(transaction, putNumber, passesBlockedPuts, action));
+  void addFollower(Request transaction, long number, boolean passesBlockedPuts, Runnable action) {
+    followers.add(new Follower(transaction, number, passesBlockedPuts, action));
     isBarrierDue |= passesBlockedPuts;
     advance();
   }
 
   private boolean tryResumeFollower() {
-    if (followers.isEmpty() || !hasAdmittedPuts(followers.element().putNumber)) {
+    if (followers.isEmpty() || !isAdmitted(followers.element().number)) {
       return false;
     }
     followers.remove().action.run();
@@ -510,6 +541,7 @@ public final class ChannelQueue implements Request.Holder {
     return entries.isEmpty()
         && submittedWrites.isEmpty()
         && followers.isEmpty()
+        && lastTakeNumber <= admittedTakeNumber
         && parkedCount == 0
         && deletionCount == 0
         && !isBarrierPending;

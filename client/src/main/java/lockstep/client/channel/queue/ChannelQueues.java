@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lockstep.client.session.ClientCommand;
 import lockstep.client.session.ClientScheduler;
@@ -19,26 +18,33 @@ import lockstep.protocol.Operation;
 
 /**
  * Orders the requests that use the channels of one shard, and shares the session's credit among
- * them. A channel has a {@link ChannelQueue} only while it has writes under way.
+ * them. A channel has a {@link ChannelQueue} only while it has writes or demand under way.
  */
 public final class ChannelQueues {
-  /** Whether a take that has left its queue can send no demand before {@link #resumeWrites}. */
-  final Predicate<ObjectName> isDemandDelayed;
+  /** The demand of the takes that have left their queues. {@link #advanceQueue} reports progress. */
+  public interface Demand {
+    /** Returns whether takes must wait for an answer before they send their demand. */
+    boolean isDelayed(ObjectName channel);
 
+    /** Returns whether the shard has all the demand for which the client has memory. */
+    boolean isAdmitted(ObjectName channel);
+  }
+
+  final Demand demand;
   final ParkingCredit credit = new ParkingCredit();
 
   private final ClientSession session;
   private final CommandQueue commands;
   private final Map<ObjectName, ChannelQueue> queues = new LinkedHashMap<>();
-  private final Set<ChannelQueue> queuesWithUnadmittedPuts = new LinkedHashSet<>();
+  private final Set<ChannelQueue> queuesWithUnadmittedEntries = new LinkedHashSet<>();
   private final CreditLanes awaits;
   private final CreditLanes transactions;
 
   public ChannelQueues(
-      ClientSession session, CommandQueue commands, Predicate<ObjectName> isDemandDelayed) {
+      ClientSession session, CommandQueue commands, Demand demand) {
     this.session = session;
     this.commands = commands;
-    this.isDemandDelayed = isDemandDelayed;
+    this.demand = demand;
     awaits = new CreditLanes(session, credit, ParkingCredit.Purpose.VALUE);
     transactions = new CreditLanes(session, credit, ParkingCredit.Purpose.ROOM);
   }
@@ -76,14 +82,26 @@ public final class ChannelQueues {
    */
   public void startInOrder(ClientCommand command, ObjectName channel, Runnable action) {
     ChannelQueue queue = queues.get(channel);
-    if (queue == null || !queue.hasEntries()) {
+    if ((queue == null || !queue.hasEntries()) && !demand.isDelayed(channel)) {
       action.run();
     } else {
-      queue.addCommand(command, action);
+      getQueue(channel).addCommand(command, action);
     }
   }
 
-  public void resumeWrites(ObjectName channel) {
+  /** Like {@link #startInOrder}, for a take that the puts of later transactions must follow. */
+  public void startTake(ClientCommand take, ObjectName channel, Runnable action) {
+    getQueue(channel).addTake(take, action);
+  }
+
+  /** Like {@link #advanceQueue}, for a caller that may be submitting a request. */
+  public void scheduleAdvance(ObjectName channel) {
+    if (queues.containsKey(channel)) {
+      commands.scheduler.loop.execute(() -> advanceQueue(channel));
+    }
+  }
+
+  public void advanceQueue(ObjectName channel) {
     ChannelQueue queue = queues.get(channel);
     if (queue != null) {
       queue.advance();
@@ -109,11 +127,11 @@ public final class ChannelQueues {
         commands, operation, ClientScheduler.NEVER, ClientSession.IGNORING_HANDLER);
   }
 
-  void updateQueue(ChannelQueue queue, boolean hasUnadmittedPuts, boolean isIdle) {
-    if (hasUnadmittedPuts) {
-      queuesWithUnadmittedPuts.add(queue);
+  void updateQueue(ChannelQueue queue, boolean hasUnadmittedEntries, boolean isIdle) {
+    if (hasUnadmittedEntries) {
+      queuesWithUnadmittedEntries.add(queue);
     } else {
-      queuesWithUnadmittedPuts.remove(queue);
+      queuesWithUnadmittedEntries.remove(queue);
     }
     if (isIdle) {
       queues.remove(queue.channel, queue);
@@ -121,8 +139,8 @@ public final class ChannelQueues {
   }
 
   /** Returns a copy. */
-  public List<ChannelQueue> listQueuesWithUnadmittedPuts() {
-    return queuesWithUnadmittedPuts.isEmpty() ? List.of() : List.copyOf(queuesWithUnadmittedPuts);
+  public List<ChannelQueue> listQueuesWithUnadmittedEntries() {
+    return queuesWithUnadmittedEntries.isEmpty() ? List.of() : List.copyOf(queuesWithUnadmittedEntries);
   }
 
   /** Returns a copy of the waits for a value and the transactions that have no credit. */

@@ -11,13 +11,14 @@ import lockstep.protocol.UnadmittedPuts;
 /**
  * The puts that a client started before a transaction, and that their shards may not have admitted.
  * The transaction can take another path to their channels. It must not wait for a channel that it
- * does not use, so it lists them, and its shard refuses a run that puts on one.
+ * does not use, so it lists them, and its shard refuses a run that puts on one. The demand of a take
+ * counts as a put.
  */
 public final class EarlierPuts {
-  /** {@code areBlocked} tells whether the puts up to {@code putNumber} wait for room. */
-  private record Position(ChannelQueue queue, long putNumber, boolean areBlocked) {
+  /** {@code areBlocked} tells whether the puts up to {@code number} wait for room. */
+  private record Position(ChannelQueue queue, long number, boolean areBlocked) {
     boolean isAdmitted() {
-      return queue.hasAdmittedPuts(putNumber);
+      return queue.isAdmitted(number);
     }
   }
 
@@ -30,7 +31,7 @@ public final class EarlierPuts {
 
   /** Adds the puts that {@code queue} has now. */
   public void addQueue(ChannelQueue queue) {
-    positions.put(queue.channel, new Position(queue, queue.listLastPut(), false));
+    positions.put(queue.channel, new Position(queue, queue.listLastOperation(), false));
   }
 
   /** Returns whether the transaction could still overtake a put on {@code channel}. */
@@ -56,9 +57,9 @@ public final class EarlierPuts {
       action.run();
       return;
     }
-    positions.put(channel, new Position(position.queue, position.putNumber, true));
-    position.queue.followPuts(
-        transaction, position.putNumber, canRequeue && !position.areBlocked, action);
+    positions.put(channel, new Position(position.queue, position.number, true));
+    position.queue.addFollower(
+        transaction, position.number, canRequeue && !position.areBlocked, action);
   }
 
   /** Runs {@code action} once a transaction can list all channels with unadmitted puts. */
@@ -77,7 +78,7 @@ public final class EarlierPuts {
           }
         };
     for (Position position : List.copyOf(positions.values())) {
-      position.queue.followPuts(transaction, position.putNumber, false, countAdmission);
+      position.queue.addFollower(transaction, position.number, false, countAdmission);
     }
   }
 }
