@@ -26,9 +26,23 @@ A shortage counts as blocked, so a close no longer waits for one to end.
 A nonempty list used to disable the commit in one step. The shard now checks the list in that path too.
 A predicted put still waits before its first run, which the shard would refuse.
 
+## Takes before a transaction
+
+With the link to a channel's leader delayed by 300 ms, a transaction's put passed the demand of an earlier `take!` in 4 of 4 trials, and a full dropping buffer lost the value.
+Sending the demand first was not enough, because the transaction goes through another shard. So a take stays in its channel's queue until its demand is answered, and a transaction lists it like a put.
+
+| Option | Result |
+|---|---|
+| List all demand | Nearly every transaction of a consumer's handler would list its own channel, and each requeue would wait for a round trip |
+| List only dropping and sliding channels | The client does not know the kind of a channel that another client has created again |
+| List all takes except those of `consume` | Chosen. No caller can know when a consumer takes |
+
+A `poll!` or an `alts!` needs no entry. Its caller waits, so no program can know that it has started, and it may take effect after the transaction.
+
 ## Wrong guesses
 
 - Treating every refusal as a shortage. A put that follows a cancelled one is refused too, and an offer in the next 20 ms would have
   found a channel with room full. Such writes are now sent again as soon as the later ones have returned.
+- Handling `ShardUnreachable` only in the request of a transaction. A poll and an offer get it too, and reported an empty and a closed channel. The simulator found it at seed 66.
 - Remembering that a channel was blocked, to save the barrier. Another client may have drained it, and a poll would then pass puts that have room.
 - Following only the last put. It can be cancelled while earlier ones are pending, so a transaction remembers a position instead.

@@ -4,8 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts or takes on {@code channel} that a client started before a transaction, and that the channel's shard
- * may not have admitted. A run that puts there gets {@link Result.ChannelFull} at once.
+ * Puts or takes on {@code channel} that a client started before a transaction, and that the
+ * channel's shard may not have admitted. A run that puts there gets {@link Result.ChannelFull} at
+ * once.
  *
  * @param areBlocked whether they wait for room. A run that acknowledges a value of the channel then
  *     passes them, because it may be what they wait for

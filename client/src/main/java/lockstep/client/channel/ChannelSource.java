@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
@@ -12,7 +13,6 @@ import lockstep.client.session.ResultHandler;
 import lockstep.handle.Handles;
 import lockstep.handle.Procedure;
 import lockstep.protocol.Call;
-import lockstep.client.runtime.LocalTransaction;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Envelope;
@@ -30,7 +30,8 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
   @Override
   public Cancellable startTake(Consumer<TakeOutcome> receiver) {
     LocalTransaction.checkClusterAccess(source);
-    return source.channels.core.takeForConsumer(source.getName(), TakeOutcome.createHandler(receiver));
+    return source.channels.core.takeForConsumer(
+        source.getName(), TakeOutcome.createHandler(receiver));
   }
 
   @Override

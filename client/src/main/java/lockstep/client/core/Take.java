@@ -37,7 +37,11 @@ final class Take extends RoutedCommand implements Cancellable {
   /** The request that carries this take's unit of demand, or null while it has none. */
   @Nullable Request demandRequest;
 
-  Take(CommandQueue commands, ObjectName channel, boolean precedesTransactions, TakeHandler handler) {
+  Take(
+      CommandQueue commands,
+      ObjectName channel,
+      boolean precedesTransactions,
+      TakeHandler handler) {
     super(ClientScheduler.NEVER);
     this.commands = commands;
     this.channel = channel;

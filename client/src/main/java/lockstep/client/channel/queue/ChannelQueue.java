@@ -382,7 +382,8 @@ public final class ChannelQueue implements Request.Holder {
   }
 
   private boolean trySubmitBarrier() {
-    boolean awaitsAdmission = !followers.isEmpty() && followers.element().number < findFirstNumber();
+    boolean awaitsAdmission =
+        !followers.isEmpty() && followers.element().number < findFirstNumber();
     if (isBarrierPending
         || session.isClosing()
         || isPaused()

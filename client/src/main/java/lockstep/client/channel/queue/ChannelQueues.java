@@ -21,7 +21,9 @@ import lockstep.protocol.Operation;
  * them. A channel has a {@link ChannelQueue} only while it has writes or demand under way.
  */
 public final class ChannelQueues {
-  /** The demand of the takes that have left their queues. {@link #advanceQueue} reports progress. */
+  /**
+   * The demand of the takes that have left their queues. {@link #advanceQueue} reports progress.
+   */
   public interface Demand {
     /** Returns whether takes must wait for an answer before they send their demand. */
     boolean isDelayed(ObjectName channel);
@@ -40,8 +42,7 @@ public final class ChannelQueues {
   private final CreditLanes awaits;
   private final CreditLanes transactions;
 
-  public ChannelQueues(
-      ClientSession session, CommandQueue commands, Demand demand) {
+  public ChannelQueues(ClientSession session, CommandQueue commands, Demand demand) {
     this.session = session;
     this.commands = commands;
     this.demand = demand;
@@ -140,7 +141,9 @@ public final class ChannelQueues {
 
   /** Returns a copy. */
   public List<ChannelQueue> listQueuesWithUnadmittedEntries() {
-    return queuesWithUnadmittedEntries.isEmpty() ? List.of() : List.copyOf(queuesWithUnadmittedEntries);
+    return queuesWithUnadmittedEntries.isEmpty()
+        ? List.of()
+        : List.copyOf(queuesWithUnadmittedEntries);
   }
 
   /** Returns a copy of the waits for a value and the transactions that have no credit. */

@@ -11,8 +11,8 @@ import lockstep.protocol.UnadmittedPuts;
 /**
  * The puts that a client started before a transaction, and that their shards may not have admitted.
  * The transaction can take another path to their channels. It must not wait for a channel that it
- * does not use, so it lists them, and its shard refuses a run that puts on one. The demand of a take
- * counts as a put.
+ * does not use, so it lists them, and its shard refuses a run that puts on one. The demand of a
+ * take counts as a put.
  */
 public final class EarlierPuts {
   /** {@code areBlocked} tells whether the puts up to {@code number} wait for room. */
