@@ -39,7 +39,9 @@ class ReplayTest {
     noClasses()
         .should()
         .callMethod(Thread.class, "interrupt")
-        .check(importer.importPackages("lockstep.storage", "lockstep.node", "lockstep.replica"));
+        .check(
+            importer.importPackages(
+                "lockstep.storage", "lockstep.node", "lockstep.control", "lockstep.replica"));
     noClasses()
         .should()
         .callMethod(ExecutorService.class, "shutdownNow")

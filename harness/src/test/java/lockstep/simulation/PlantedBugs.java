@@ -39,12 +39,12 @@ final class PlantedBugs {
             "int suffixCount = 0;"),
         new PlantedBug(
             "a read skips ReadIndex",
-            "replica.OutputQueue",
+            "replica.leader.OutputQueue",
             "&& barrier.readRound() <= confirmedReadRound",
             ""),
         new PlantedBug(
             "a reply leaves before its entry commits",
-            "replica.OutputQueue",
+            "replica.leader.OutputQueue",
             "&& barrier.index() <= commitIndex",
             ""),
         new PlantedBug(
@@ -54,7 +54,7 @@ final class PlantedBugs {
             "if (false) {"),
         new PlantedBug(
             "a snapshot of uncommitted state is published",
-            "replica.Checkpointer",
+            "replica.checkpoint.Checkpointer",
             "|| committed.prefix().index() > raft.getCommitIndex()",
             ""),
         new PlantedBug(
@@ -64,22 +64,22 @@ final class PlantedBugs {
             "return false && metadata.isBehind("),
         new PlantedBug(
             "a restarted replica trusts a majority without a proof",
-            "replica.RecoveryGate",
+            "replica.recovery.RecoveryGate",
             "hasMajority && isProven(membership);",
             "hasMajority;"),
         new PlantedBug(
             "a restarted replica ignores the logs that its peers report",
-            "replica.RecoveryGate",
+            "replica.recovery.RecoveryGate",
             "requiredLog = latestLog;",
             "requiredLog = createSummary().log();"),
         new PlantedBug(
             "the host marker keeps the position of its start",
-            "node.Node",
+            "node.core.NodeCore",
             "environment.markers().setPosition(position);",
             ""),
         new PlantedBug(
             "a restart proof lists a replica that is still waiting",
-            "node.VerificationRecorder",
+            "control.VerificationRecorder",
             "isFirstBoot || host.hasVerifiedReplica()",
             "true"),
         new PlantedBug(
@@ -321,18 +321,18 @@ final class PlantedBugs {
             ""),
         new PlantedBug(
             "a backup does not pause the leaders",
-            "replica.Leadership",
+            "replica.leader.Leadership",
             "|| backupPause != null",
             ""),
         new PlantedBug(
             "a backup does not wait for the commit",
-            "replica.Leadership",
+            "replica.leader.Leadership",
             "outputs.addCompletion(confirmation);",
             "confirmation.run();"),
         new PlantedBug(
             "transactions wait in their queues for a dead shard",
-            "replica.Leadership",
-            "|| context.isShardReachable(otherShard)",
+            "replica.leader.Leadership",
+            "|| context.getServices().reachability().isReachable(otherShard)",
             "|| true"));
   }
 }

@@ -1,12 +1,14 @@
 package lockstep.node;
 
+import lockstep.environment.NodeEnvironment;
+import lockstep.node.core.NodeCore;
 import lockstep.peer.ControlMessage;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
 
 /** Assigns accepted connections to the control loop or the network loop. Thread-safe. */
-record InboundAcceptor(Node node) implements Network.Acceptor {
+record InboundAcceptor(NodeCore node) implements Network.Acceptor {
   @Override
   public EventLoop selectLoop(int lane) {
     NodeEnvironment environment = node.getEnvironment();

@@ -3,6 +3,11 @@ package lockstep.node;
 import java.time.Duration;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.environment.NodeOptions;
+import lockstep.network.InboundSession;
+import lockstep.node.admin.AdminSession;
+import lockstep.node.core.ClusterNode;
+import lockstep.node.core.NodeCore;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerHello;
@@ -27,7 +32,7 @@ final class InboundConnection implements ConnectionHandler {
 
   private static final int MAX_HANDSHAKE_BYTES = 1024;
 
-  private final Node node;
+  private final NodeCore node;
   private final int lane;
   private final EventLoop loop;
 
@@ -37,7 +42,7 @@ final class InboundConnection implements ConnectionHandler {
   private boolean isAccepted;
   private boolean isClosed;
 
-  InboundConnection(Node node, int lane, EventLoop loop) {
+  InboundConnection(NodeCore node, int lane, EventLoop loop) {
     this.node = node;
     this.lane = lane;
     this.loop = loop;

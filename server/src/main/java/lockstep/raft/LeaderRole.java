@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import lockstep.invariant.Invariants;
 import lockstep.raft.RaftMessage.AppendAccepted;
 import lockstep.raft.RaftMessage.AppendRejected;
 import lockstep.raft.RaftMessage.TimeoutNow;
@@ -46,6 +47,11 @@ public final class LeaderRole implements Role {
 
   /** Appends an entry and sends it, in parallel with the leader's own sync. Returns its index. */
   public long propose(byte[] payload) {
+    Invariants.check(
+        !isTransferring(),
+        "replica %d proposes during a transfer in term %d",
+        state.replicaId,
+        state.getTerm());
     return appendEntry(new LogEntry(state.getTerm(), null, payload));
   }
 
@@ -78,9 +84,22 @@ public final class LeaderRole implements Role {
     if (!canChangeMembership() || !membership.isVoter(state.replicaId)) {
       throw new IllegalStateException("cannot change the membership to " + membership);
     }
+    Membership previous = state.getMembership();
+    // Otherwise the two memberships could have disjoint majorities (section 4.1).
+    Invariants.checkOrder(
+        "the count of changed voters",
+        countOtherVoters(previous, membership) + countOtherVoters(membership, previous),
+        "the limit",
+        1);
     configureReplicators(membership);
     appendEntry(new LogEntry(state.getTerm(), membership, NO_PAYLOAD));
     advanceQuorumState();
+  }
+
+  private static long countOtherVoters(Membership membership, Membership other) {
+    return membership.getVoters().stream()
+        .filter(voter -> !other.isVoter(voter.replicaId()))
+        .count();
   }
 
   /** Returns whether the commit index covers the entries of all earlier terms. */

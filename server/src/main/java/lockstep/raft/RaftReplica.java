@@ -2,6 +2,7 @@ package lockstep.raft;
 
 import java.util.Objects;
 import java.util.function.Supplier;
+import lockstep.invariant.Invariants;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendRejected;
 import lockstep.raft.RaftMessage.LeaderMessage;
@@ -87,6 +88,23 @@ public final class RaftReplica {
   /** Returns whether this replica last stood for election because its leader asked it to. */
   public boolean isHandOver() {
     return isHandOver;
+  }
+
+  /** Throws if the replica's state contradicts Raft. Call it between inputs. */
+  public void checkInvariants() {
+    RaftLog log = state.log;
+    Invariants.checkOrder("base index", log.getBaseIndex(), "commit index", getCommitIndex());
+    Invariants.checkOrder("commit index", getCommitIndex(), "last index", log.getLastIndex());
+    Invariants.checkOrder("synced index", log.getSyncedIndex(), "last index", log.getLastIndex());
+    Invariants.checkOrder("last term", log.getLastTerm(), "current term", getTerm());
+    if (role instanceof LeaderRole) {
+      Invariants.checkOrder("the leader's term", getTerm(), "last term", log.getLastTerm());
+      Invariants.check(
+          getVotedFor() == state.replicaId,
+          "leader %d has voted for %d",
+          state.replicaId,
+          getVotedFor());
+    }
   }
 
   /** Starts the election timer. Call it before the first message or tick. */

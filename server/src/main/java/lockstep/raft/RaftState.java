@@ -2,6 +2,7 @@ package lockstep.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.invariant.Invariants;
 import lockstep.raft.RaftMessage.VoteReply;
 import lockstep.raft.RaftMessage.VoteRequest;
 import lockstep.time.Timeouts;
@@ -69,13 +70,13 @@ final class RaftState {
   }
 
   void advanceCommitIndex(long index) {
-    if (index > log.getLastIndex()) {
-      throw new IllegalStateException("cannot commit " + index + " of " + log.getLastIndex());
-    }
+    Invariants.checkOrder("new commit index", index, "last index", log.getLastIndex());
     commitIndex = Math.max(commitIndex, index);
   }
 
   void appendEntry(LogEntry entry) {
+    Invariants.checkOrder("last term", log.getLastTerm(), "appended term", entry.term());
+    Invariants.checkOrder("appended term", entry.term(), "current term", term);
     log.append(entry, host.saveEntry(log.getLastIndex() + 1, entry, commitIndex));
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.cluster.ClusterDescriptor;
-import lockstep.replica.WalReplay;
+import lockstep.replica.wal.WalReplay;
 import lockstep.storage.DirectoryAdoption;
 import lockstep.storage.FileDisk;
 import lockstep.storage.InactiveStorage;

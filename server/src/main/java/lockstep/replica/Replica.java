@@ -7,16 +7,30 @@ import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Route;
+import lockstep.invariant.Invariants;
 import lockstep.peer.PeerDirectory;
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
-import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
 import lockstep.raft.RaftMessage;
 import lockstep.raft.RaftReplica;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
+import lockstep.replica.checkpoint.Checkpointer;
+import lockstep.replica.checkpoint.CommitRecorder;
+import lockstep.replica.checkpoint.IdentityStore;
+import lockstep.replica.checkpoint.TailCopier;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage;
+import lockstep.replica.leader.Leadership;
+import lockstep.replica.recovery.RecoveryState;
+import lockstep.replica.recovery.UnchosenReplica;
+import lockstep.replica.state.ReplicaState;
+import lockstep.replica.state.StateSizeEstimate;
+import lockstep.replica.transfer.TransferPlanner;
+import lockstep.replica.wal.SnapshotFormat;
+import lockstep.replica.wal.WalRecord;
 import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +39,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a shard: its Raft core and its state machine. A follower applies committed entries
  * in batches; a leader applies them as it appends them.
+ *
+ * <p>Every input that can change Raft's state is a <i>step</i>. It runs the input, and then acts on
+ * what Raft has changed, which fills the loop's {@code OutputBatch}. The inputs of the data path
+ * have methods of their own, which allocate nothing and leave a leader's entry open.
  */
 final class Replica {
   /** Entries applied per loop task, so that a replica that catches up does not stall the others. */
@@ -43,7 +61,6 @@ final class Replica {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
-  private final ShardHost host;
   private final int shard;
   private final ReplicaContext context;
   private final RaftReplica raft;
@@ -54,9 +71,10 @@ final class Replica {
   private final RecoveryState recovery;
   private final CommitRecorder commitRecorder;
   private final TailCopier tailCopier;
+  private final IdentityStore identity;
+  private final StateSizeEstimate size = new StateSizeEstimate();
 
   private @Nullable Leadership leadership;
-  private @Nullable GroupMaintenance maintenance;
 
   private boolean isStopped;
   private boolean isApplyScheduled;
@@ -66,22 +84,39 @@ final class Replica {
   /** The size of the entries after the applied index; an estimate after a reload. */
   private long unappliedBytes;
 
+  /** The size of the entries since the last checkpoint. */
+  private long logBytes;
+
   private long evictableIndex;
 
-  Replica(ShardHost host, SavedState saved, long snapshotIndex, ReplicaContext context) {
-    this.host = host;
-    this.shard = host.getShard();
+  Replica(
+      int shard,
+      IdentityStore identity,
+      SavedState saved,
+      long snapshotIndex,
+      ReplicaContext context) {
+    this.shard = shard;
+    this.identity = identity;
     this.context = context;
     log = saved.log();
 
-    ReplicaIo io = new ReplicaIo(host, saved.replicaId(), this, context);
+    ReplicaIo io = new ReplicaIo(shard, saved.replicaId(), this, context);
     raft = new RaftReplica(saved, io, context.getServices().timeouts());
-    recovery = new RecoveryState(shard, raft, context, this::stepDown);
-    commitRecorder = new CommitRecorder(host, raft, context);
-    state = new ReplicaState(shard, log, context, this::handleLoaded);
-    checkpointer = new Checkpointer(shard, raft, snapshotIndex, context, this::handlePublished);
-    tailCopier = new TailCopier(host, raft, io, state, checkpointer, commitRecorder, context);
-    transferPlanner = new TransferPlanner(host, log, checkpointer::getSnapshotIndex, context);
+    recovery = new RecoveryState(shard, raft, context);
+    commitRecorder = new CommitRecorder(shard, raft, context);
+    state = new ReplicaState(shard, log, context, () -> step(this::handleLoaded));
+    checkpointer =
+        new Checkpointer(
+            shard, raft, snapshotIndex, context, header -> step(() -> handlePublished(header)));
+    tailCopier = new TailCopier(shard, raft, io, state, checkpointer, commitRecorder, context);
+    transferPlanner =
+        new TransferPlanner(
+            shard,
+            log,
+            checkpointer::getSnapshotIndex,
+            size,
+            () -> step(this::startCheckpoint),
+            context);
     state.reloadThrough(snapshotIndex, raft.getCommitIndex());
   }
 
@@ -93,26 +128,12 @@ final class Replica {
     return leadership;
   }
 
-  @Nullable GroupMaintenance getMaintenance() {
-    return maintenance;
-  }
-
   TransferPlanner getTransferPlanner() {
     return transferPlanner;
   }
 
   RecoveryState getRecovery() {
     return recovery;
-  }
-
-  void saveCommit() {
-    commitRecorder.saveCommit();
-  }
-
-  private void stepDown() {
-    closeEntry();
-    raft.stepDown();
-    stopLeadership();
   }
 
   Checkpointer getCheckpointer() {
@@ -127,22 +148,6 @@ final class Replica {
     return state.acquireMachine();
   }
 
-  long takeLoadPeakHeapBytes() {
-    return state.takeLoadPeakHeapBytes();
-  }
-
-  long getLogCacheBytes() {
-    return log.getCacheBytes();
-  }
-
-  TailCopier getTailCopier() {
-    return tailCopier;
-  }
-
-  long countLogEntries() {
-    return log.getLastIndex() - log.getBaseIndex();
-  }
-
   boolean isReadyToLead() {
     return !isStopped
         && recovery.allowsLeadership()
@@ -155,46 +160,42 @@ final class Replica {
     return raft.getCommitIndex() - state.getAppliedIndex();
   }
 
-  /** Returns whether this replica is a voter whose state is loaded. */
-  boolean isServing() {
-    return isReadyToLead() && raft.getMembership().isVoter(getReplicaId());
-  }
-
-  /** Returns the position of the first entry that the snapshot lacks, or Long.MAX_VALUE. */
-  long getFirstNeededPosition() {
-    return findPosition(checkpointer.getSnapshotIndex() + 1);
-  }
-
-  /** Returns the position of the first entry that a live follower needs, or Long.MAX_VALUE. */
-  long getFollowerPosition() {
-    LeaderRole leader = raft.getLeader();
-    return leader == null ? Long.MAX_VALUE : findPosition(leader.getFirstNeededIndex());
-  }
-
-  private long findPosition(long index) {
-    return index <= log.getLastIndex() ? log.getPosition(index) : Long.MAX_VALUE;
-  }
-
-  void handleRaftMessage(ReplicaAddress source, long historyId, RaftMessage message) {
-    if (!recovery.checkMessage(source.nodeId(), historyId, message)) {
-      return;
-    }
-    if (message.term() > raft.getTerm()) {
+  /**
+   * Runs {@code input} after closing a leader's entry, so it may end the term or append an entry.
+   */
+  void step(Runnable input) {
+    if (!isStopped) {
       closeEntry();
-    } else if (message instanceof RaftMessage.Append append
-        && !append.entries().isEmpty()
-        && (context.isLogStalled() || state.isSuspended() || !tryReserveDisk(append))) {
-      // The leader sends them again. Here they would fill the heap or the disk.
-      return;
+      input.run();
+      processRaftOutput();
     }
-    raft.handleMessage(source, message);
-    advance();
   }
 
-  private boolean tryReserveDisk(RaftMessage.Append append) {
-    return context.tryReserveEntryBytes(
-        append.entries().stream().mapToLong(LogEntry::getSizeBytes).sum(),
-        /* isCommitted= */ append.commitIndex() > append.previousIndex());
+  void step(int sourceNodeId, ReplicaMessage.Raft envelope) {
+    RaftMessage message = envelope.message();
+    if (recovery.checkMessage(sourceNodeId, envelope.historyId(), message) && tryAdmit(message)) {
+      if (message.term() > raft.getTerm()) {
+        closeEntry();
+      }
+      raft.handleMessage(new ReplicaAddress(sourceNodeId, envelope.sourceReplicaId()), message);
+    }
+    processRaftOutput();
+  }
+
+  /** Refuses entries that would fill the heap or the disk. Their leader sends them again. */
+  private boolean tryAdmit(RaftMessage message) {
+    if (message.term() > raft.getTerm()
+        || !(message instanceof RaftMessage.Append append)
+        || append.entries().isEmpty()) {
+      return true;
+    }
+    long bytes = 0;
+    for (int index = 0; index < append.entries().size(); index++) {
+      bytes += append.entries().get(index).getSizeBytes();
+    }
+    boolean isCommitted = append.commitIndex() > append.previousIndex();
+    return !state.isSuspended()
+        && context.getServices().admission().tryAdmitEntries(bytes, isCommitted);
   }
 
   void handleSynced(long syncedPosition) {
@@ -204,12 +205,18 @@ final class Replica {
     }
     tailCopier.continueReading();
     raft.handleSynced(syncedPosition);
-    advance();
+    processRaftOutput();
+  }
+
+  void flush() {
+    if (leadership != null) {
+      leadership.flush();
+      processRaftOutput();
+    }
   }
 
   void handleNodeFailure(int nodeId) {
-    raft.handleNodeFailure(nodeId);
-    advance();
+    step(() -> raft.handleNodeFailure(nodeId));
   }
 
   void handleNodeConnected(int nodeId) {
@@ -221,13 +228,26 @@ final class Replica {
     if (leadership != null) {
       leadership.handleRoute(route);
     } else if (route.leader() == null && route.term() == raft.getTerm()) {
-      raft.handleResignation();
-      advance();
+      step(raft::handleResignation);
     }
   }
 
   void handleTick() {
-    checkpointer.handleTick();
+    step(this::maintainState);
+    if (!recovery.hasStartedRaft()) {
+      return;
+    }
+    step(raft::handleTick);
+    if (leadership != null) {
+      step(leadership::handleTick);
+    } else if (++ticksSinceApply >= MAX_APPLY_DELAY_TICKS) {
+      applyCommittedEntries();
+    }
+    trimLog();
+  }
+
+  private void maintainState() {
+    checkpointer.writeIfCommitted();
     if (checkpointer.dropStalledCapture()) {
       LOGGER.info("shard {}: reloading to checkpoint at index {}", shard, raft.getCommitIndex());
       stepDown();
@@ -235,57 +255,113 @@ final class Replica {
       state.reload(checkpointer.getSnapshotIndex());
     } else if (state.canResume()) {
       state.reload(checkpointer.getSnapshotIndex());
-    } else if (state.isLoaded() && context.mustUnload(shard)) {
+    } else if (state.isLoaded()
+        && context.getServices().admission().getStatus().excessShards().contains(shard)) {
       stepDown();
-      state.suspend(Math.max(1, host.getUsage().stateHeapBytes()));
+      state.suspend(Math.max(1, size.getHeapBytes()));
     }
     recovery.handleTick();
     commitRecorder.handleTick();
-    if (!recovery.hasStartedRaft()) {
-      return;
+  }
+
+  /** Ends every step: follows Raft's role, and applies or releases what has committed. */
+  private void processRaftOutput() {
+    if (recovery.takeStepDownRequest()) {
+      stepDown();
     }
-    closeEntry();
-    raft.handleTick();
-    advance();
-    if (leadership != null && maintenance != null) {
-      maintenance.handleTick();
-      leadership.handleTick();
-    } else if (++ticksSinceApply >= MAX_APPLY_DELAY_TICKS) {
+    LeaderRole leader = raft.getLeader();
+    if (leadership != null && leadership.getLeader() != leader) {
+      stopLeadership();
+    }
+    if (leader != null) {
+      Leadership current = leadership != null ? leadership : startLeadership(leader);
+      current.processRaftOutput();
+      EntryId lostEntry = current.findLostEntry();
+      if (lostEntry != null) {
+        recovery.handleLostCommit(lostEntry);
+        if (recovery.takeStepDownRequest()) {
+          stepDown();
+        }
+      }
+    } else if (unappliedBytes >= MIN_APPLY_BYTES
+        || countUnappliedEntries() >= MAX_APPLY_BACKLOG / 2) {
       applyCommittedEntries();
     }
-    trimLog();
+    checkInvariants();
+  }
+
+  private void checkInvariants() {
+    raft.checkInvariants();
+    long snapshotIndex = checkpointer.getSnapshotIndex();
+    Invariants.checkOrder("base index", log.getBaseIndex(), "snapshot index", snapshotIndex);
+    Invariants.checkOrder("snapshot index", snapshotIndex, "commit index", raft.getCommitIndex());
+    Invariants.checkOrder(
+        "applied index", state.getAppliedIndex(), "last index", log.getLastIndex());
   }
 
   /**
-   * Starts a snapshot. If the published one is already current, or the state is suspended, copies
-   * the entries after it and returns false.
+   * Starts a snapshot, in a step. If the published one is already current, or the state is
+   * suspended, copies the entries after it.
    */
-  boolean startCheckpoint() {
-    closeEntry();
+  void startCheckpoint() {
     StateMachine machine = state.acquireMachine();
-    if (machine == null) {
-      if (state.isSuspended()) {
-        tailCopier.startCopyFromDisk();
+    if (machine != null && state.getAppliedIndex() > checkpointer.getSnapshotIndex()) {
+      if (!checkpointer.isBusy()) {
+        checkpointer.startWriting(machine, state.getAppliedIndex());
       }
-      return false;
+      return;
     }
-    boolean isNeeded = state.getAppliedIndex() > checkpointer.getSnapshotIndex();
-    if (!isNeeded) {
+    if (machine != null) {
       tailCopier.startCopy();
-    } else if (!checkpointer.isBusy()) {
-      checkpointer.startWriting(machine, state.getAppliedIndex());
+    } else if (state.isSuspended()) {
+      tailCopier.startCopyFromDisk();
     }
-    return isNeeded;
+    finishCheckpoint();
+  }
+
+  private void finishCheckpoint() {
+    logBytes = 0;
+    size.handleCheckpoint();
+    identity.saveAgain();
+    commitRecorder.saveCommit();
+  }
+
+  long saveVote(WalRecord.Vote vote) {
+    long position = identity.save(vote);
+    commitRecorder.saveCommit();
+    return position;
   }
 
   void countLogBytes(int bytes) {
-    host.countLogBytes(bytes);
+    logBytes += bytes;
+    context.getServices().admission().countEntry(shard, bytes);
     transferPlanner.countEntry(bytes);
     unappliedBytes += leadership == null ? bytes : 0;
   }
 
-  long getUnappliedBytes() {
-    return unappliedBytes;
+  ShardUsage measureUsage(long syncedPosition) {
+    size.update(state, checkpointer.isBusy(), logBytes - unappliedBytes);
+    LeaderRole leader = raft.getLeader();
+    return new ShardUsage(
+        identity.advancePin(findPosition(checkpointer.getSnapshotIndex() + 1), syncedPosition),
+        leader == null ? Long.MAX_VALUE : findPosition(leader.getFirstNeededIndex()),
+        size.getStateBytes() + tailCopier.getSuspendedBytes(),
+        size.getHeapBytes(),
+        size.getHeapBytes() + log.getCacheBytes(),
+        size.getReplayExcessBytes(),
+        logBytes,
+        tailCopier.getCopiedBytes(),
+        log.getLastIndex() - log.getBaseIndex(),
+        leadership == null ? null : leadership.getMaintenance().getLoad(),
+        /* isCheckpointing= */ !identity.isSynced(syncedPosition)
+            || checkpointer.isBusy()
+            || tailCopier.isBusy(),
+        /* isSettled= */ isReadyToLead() && raft.getMembership().isVoter(getReplicaId()));
+  }
+
+  /** Returns the WAL position of entry {@code index}, or Long.MAX_VALUE after the last one. */
+  private long findPosition(long index) {
+    return index <= log.getLastIndex() ? log.getPosition(index) : Long.MAX_VALUE;
   }
 
   void handleTruncation(long firstRemovedIndex) {
@@ -326,7 +402,7 @@ final class Replica {
 
   /** As {@link #stopAsUnchosen}, for a replica whose state the shard continues from. */
   StateMachine stopAfterAllEntries() {
-    closeEntry();
+    stepDown();
     state.applyThrough(log.getLastIndex(), Long.MAX_VALUE);
     StateMachine machine = Objects.requireNonNull(state.acquireMachine());
     stop();
@@ -372,26 +448,6 @@ final class Replica {
         : ReplicaRole.LEARNER;
   }
 
-  /** Acts on whatever the last call into Raft changed. */
-  private void advance() {
-    LeaderRole leader = raft.getLeader();
-    if (leadership != null && leadership.getLeader() != leader) {
-      stopLeadership();
-    }
-    if (leader == null) {
-      if (unappliedBytes >= MIN_APPLY_BYTES || countUnappliedEntries() >= MAX_APPLY_BACKLOG / 2) {
-        applyCommittedEntries();
-      }
-      return;
-    }
-    Leadership current = leadership != null ? leadership : startLeadership(leader);
-    current.advance();
-    EntryId lostEntry = current.findLostEntry();
-    if (lostEntry != null) {
-      recovery.handleLostCommit(lostEntry);
-    }
-  }
-
   private Leadership startLeadership(LeaderRole leader) {
     if (!state.isLoaded()) {
       throw new IllegalStateException("shard " + shard + " was elected without its state");
@@ -400,8 +456,14 @@ final class Replica {
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
     unappliedBytes = 0;
     leadership = new Leadership(shard, raft, leader, state, context);
-    maintenance = new GroupMaintenance(shard, raft, leadership, context);
+
     return leadership;
+  }
+
+  private void stepDown() {
+    closeEntry();
+    raft.stepDown();
+    stopLeadership();
   }
 
   private void stopLeadership() {
@@ -409,7 +471,6 @@ final class Replica {
       LOGGER.info("shard {}: no longer leading; the term is {}", shard, raft.getTerm());
       leadership.stop();
       leadership = null;
-      maintenance = null;
     }
   }
 
@@ -425,8 +486,20 @@ final class Replica {
       // An election would apply the uncommitted entries again.
       isCheckpointAwaitingLoad = false;
       state.applyThrough(raft.getCommitIndex(), Long.MAX_VALUE);
-      host.startCheckpoint();
+      startCheckpoint();
     }
+  }
+
+  private void handlePublished(SnapshotFormat.Header header) {
+    LogPrefix prefix = header.prefix();
+    boolean wasLogDiscarded = raft.installSnapshot(prefix);
+    if (wasLogDiscarded) {
+      log.restoreEarlierTerms(header.termStarts());
+    }
+    if (wasLogDiscarded || !state.isLoaded()) {
+      state.reload(prefix.index());
+    }
+    finishCheckpoint();
   }
 
   private void applyCommittedEntries() {
@@ -446,23 +519,6 @@ final class Replica {
     }
   }
 
-  private void handlePublished(SnapshotFormat.Header header) {
-    LogPrefix prefix = header.prefix();
-    closeEntry();
-    boolean wasLogDiscarded = raft.installSnapshot(prefix);
-    if (wasLogDiscarded) {
-      log.restoreEarlierTerms(header.termStarts());
-    }
-    if (raft.getLeader() == null) {
-      stopLeadership();
-    }
-    if (wasLogDiscarded || !state.isLoaded()) {
-      state.reload(prefix.index());
-    }
-    host.finishCheckpoint();
-    advance();
-  }
-
   /** Entries stay cached for one more tick, in case this replica is elected and must send them. */
   private void trimLog() {
     long evictedIndex = evictableIndex;
@@ -471,8 +527,8 @@ final class Replica {
     evictedIndex = Math.min(evictedIndex, evictableIndex);
     LeaderRole leader = raft.getLeader();
     if (leader != null
-        && log.getCacheBytes() <= context.getServices().logCacheBytes()
-        && !context.isHeapLow()) {
+        && log.getCacheBytes() <= context.getServices().options().logCacheBytes()
+        && !context.getServices().admission().getStatus().isHeapLow()) {
       evictedIndex = Math.min(evictedIndex, leader.getReplicatedIndex());
     }
     log.evict(evictedIndex);

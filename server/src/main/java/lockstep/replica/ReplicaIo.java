@@ -12,20 +12,22 @@ import lockstep.raft.RaftHost;
 import lockstep.raft.RaftMessage;
 import lockstep.raft.ReplicaAddress;
 import lockstep.raft.TransferHost;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage;
+import lockstep.replica.state.ReplicaState;
+import lockstep.replica.wal.WalRecord;
 
 /** Connects a replica's Raft core to the node's log, connections and clock. */
 final class ReplicaIo implements RaftHost {
   private static final int MAX_LOADED_BYTES = 1 << 20;
 
-  private final ShardHost host;
   private final int shard;
   private final long replicaId;
   private final Replica replica;
   private final ReplicaContext context;
 
-  ReplicaIo(ShardHost host, long replicaId, Replica replica, ReplicaContext context) {
-    this.host = host;
-    this.shard = host.getShard();
+  ReplicaIo(int shard, long replicaId, Replica replica, ReplicaContext context) {
+    this.shard = shard;
     this.replicaId = replicaId;
     this.replica = replica;
     this.context = context;
@@ -43,10 +45,16 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public void send(ReplicaAddress target, RaftMessage message) {
-    context.sendToNode(
-        target.nodeId(),
-        new ReplicaMessage.Raft(
-            shard, replicaId, target.replicaId(), replica.getRecovery().getHistoryId(), message));
+    context
+        .getBatch()
+        .addMessage(
+            target.nodeId(),
+            new ReplicaMessage.Raft(
+                shard,
+                replicaId,
+                target.replicaId(),
+                replica.getRecovery().getHistoryId(),
+                message));
   }
 
   @Override
@@ -68,18 +76,18 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public long saveVote(long term, long votedFor) {
-    return host.saveIdentity(new WalRecord.Vote(shard, replicaId, term, votedFor));
+    return replica.saveVote(new WalRecord.Vote(shard, replicaId, term, votedFor));
   }
 
   @Override
   public long saveEntry(long index, LogEntry entry, long commitIndex) {
     replica.countLogBytes(entry.getSizeBytes());
-    return context.save(host, new WalRecord.Entry(shard, index, commitIndex, entry));
+    return context.getBatch().addRecord(new WalRecord.Entry(shard, index, commitIndex, entry));
   }
 
   @Override
   public long saveReset(LogPrefix prefix) {
-    return context.save(host, new WalRecord.Reset(shard, prefix));
+    return context.getBatch().addRecord(new WalRecord.Reset(shard, prefix));
   }
 
   @Override

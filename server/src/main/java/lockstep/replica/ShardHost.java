@@ -3,10 +3,10 @@ package lockstep.replica;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Placement;
-import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
 import lockstep.protocol.ClientMessage.ShardMessage;
@@ -16,11 +16,20 @@ import lockstep.raft.LogPrefix;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftLog;
-import lockstep.raft.ReplicaAddress;
 import lockstep.raft.SavedState;
-import lockstep.replica.WalRecord.Identity;
-import lockstep.replica.WalRecord.Tombstone;
-import lockstep.replica.WalRecord.Vote;
+import lockstep.replica.checkpoint.IdentityStore;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage;
+import lockstep.replica.leader.Leadership;
+import lockstep.replica.recovery.RecoveryState;
+import lockstep.replica.recovery.TermSkip;
+import lockstep.replica.recovery.UnchosenReplica;
+import lockstep.replica.transfer.SnapshotSender;
+import lockstep.replica.wal.RecoveredShard;
+import lockstep.replica.wal.SeedSnapshot;
+import lockstep.replica.wal.WalRecord;
+import lockstep.replica.wal.WalRecord.Tombstone;
+import lockstep.replica.wal.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
@@ -41,14 +50,14 @@ public final class ShardHost {
   private final ReplicaContext context;
   private final PeerDirectory directory;
   private final SnapshotSender snapshotSender;
-  private final UsageTracker usage = new UsageTracker();
+  private final IdentityStore identity;
 
+  private volatile ShardUsage usage = ShardUsage.createWithoutReplica(0, false, false);
   private volatile boolean isVerified;
   private volatile boolean hasVerifiedReplica;
   private volatile @Nullable Route followedRoute;
   private @Nullable Replica replica;
-  private @Nullable Identity identity;
-  private long identityPosition;
+
   private boolean mayHaveLostReplica;
 
   /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
@@ -59,10 +68,11 @@ public final class ShardHost {
   /** While true there is no replica, and the log of the previous one stays pinned. */
   private boolean isReplacingReplica;
 
-  public ShardHost(int shard, ReplicaContext context) {
+  ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
     this.context = context;
     directory = context.getServices().directory();
+    identity = new IdentityStore(context.getBatch());
     snapshotSender = new SnapshotSender(shard, context);
   }
 
@@ -72,7 +82,7 @@ public final class ShardHost {
 
   /** Returns the usage at the last tick. Thread-safe. */
   public ShardUsage getUsage() {
-    return usage.getUsage();
+    return usage;
   }
 
   /**
@@ -106,27 +116,27 @@ public final class ShardHost {
   /** Lets a restarted replica continue with a majority, although absent voters may have more. */
   public void skipAbsentVoters(int linkEpoch, long unixSeconds) {
     if (replica != null) {
-      replica.getRecovery().acceptLoss(new TermSkip(linkEpoch, unixSeconds));
+      RecoveryState recovery = replica.getRecovery();
+      replica.step(() -> recovery.acceptLoss(new TermSkip(linkEpoch, unixSeconds)));
     }
   }
 
   /** Resumes the replica on disk, or creates the shard's first one if this node is a founder. */
-  public void start(RecoveredShard recovered) {
-    identity = recovered.identity();
-    identityPosition = recovered.identityPosition();
+  void start(RecoveredShard recovered) {
+    identity.restore(recovered);
     mayHaveLostReplica =
-        identity != null
+        recovered.identity() != null
             || getOrigin().membership().findMemberOnNode(directory.getOwnNodeId()) != null;
     LogPrefix snapshot = recovered.snapshot();
     Member seeded =
         snapshot != null && SeedSnapshot.isSeed(snapshot)
             ? findOwnMember(snapshot.membership())
             : null;
-    if (seeded != null && (identity == null || identity.replicaId() < seeded.replicaId())) {
+    if (seeded != null && identity.getReplicaId() < seeded.replicaId()) {
       resumeSeed(seeded, Objects.requireNonNull(snapshot));
-    } else if (identity instanceof Vote vote) {
+    } else if (recovered.identity() instanceof Vote vote) {
       resumeReplica(vote, recovered);
-    } else if (identity instanceof Tombstone) {
+    } else if (recovered.identity() instanceof Tombstone) {
       hasStaleSnapshot = recovered.snapshot() != null;
     } else {
       Member member = findOwnMember(getOrigin().membership());
@@ -136,50 +146,64 @@ public final class ShardHost {
     }
   }
 
-  public void handleClientMessage(ClientEndpoint client, ShardMessage message) {
+  /** Returns false if {@code message} has to wait in the leader. */
+  public boolean step(ClientEndpoint client, ShardMessage message) {
     Leadership leadership = getLeadership();
-    if (leadership != null) {
-      leadership.handleClientMessage(client, message);
-    } else {
-      context.sendToClient(shard, client, new ServerMessage.NotLeader(shard));
+    if (leadership == null) {
+      context.getBatch().addReply(shard, client, new ServerMessage.NotLeader(shard));
     }
+    return leadership == null || leadership.step(client, message);
   }
 
-  public void handleMessage(int sourceNodeId, ReplicaMessage message) {
-    if (message instanceof ReplicaMessage.LogQuery && !isReplacingReplica) {
-      context.sendToNode(sourceNodeId, createLogReport());
-    }
-    if (replica == null) {
+  public void step(int sourceNodeId, ReplicaMessage message) {
+    if (message instanceof ReplicaMessage.LogQuery) {
+      if (!isReplacingReplica) {
+        context.getBatch().addMessage(sourceNodeId, createLogReport());
+      }
+      return;
+    } else if (replica == null) {
       return;
     }
     if (message instanceof ReplicaMessage.Raft raft) {
       if (raft.targetReplicaId() == replica.getReplicaId()) {
-        replica.handleRaftMessage(
-            new ReplicaAddress(sourceNodeId, raft.sourceReplicaId()),
-            raft.historyId(),
-            raft.message());
+        replica.step(sourceNodeId, raft);
       }
     } else if (message instanceof ReplicaMessage.Link link) {
       Leadership leadership = replica.getLeadership();
       if (leadership != null) {
-        leadership.handleLinkMessage(link.sourceShard(), link.message());
+        leadership.step(link.sourceShard(), link.message());
       }
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
-
     } else if (message instanceof ReplicaMessage.ReplicaGone gone) {
-      GroupMaintenance maintenance = replica.getMaintenance();
-      if (maintenance != null) {
-        maintenance.replaceMember(gone.replicaId());
-      }
+      stepLeader(leader -> leader.getMaintenance().replaceMember(gone.replicaId()));
     } else {
-      replica.getRecovery().handleMessage(sourceNodeId, message);
+      stepRecovery(replica, sourceNodeId, message);
     }
   }
 
-  public void handleSynced(long syncedPosition) {
+  private static void stepRecovery(Replica target, int sourceNodeId, ReplicaMessage message) {
+    target.step(() -> target.getRecovery().handleMessage(sourceNodeId, message));
+  }
+
+  /** Runs {@code input} as a step of the replica, or returns false if that does not lead. */
+  public boolean stepLeader(Consumer<Leadership> input) {
+    Leadership leadership = getLeadership();
+    if (replica != null && leadership != null) {
+      replica.step(() -> input.accept(leadership));
+    }
+    return leadership != null;
+  }
+
+  void flush() {
+    if (replica != null) {
+      replica.flush();
+    }
+  }
+
+  void handleSynced(long syncedPosition) {
     if (replica != null) {
       replica.handleSynced(syncedPosition);
     }
@@ -191,14 +215,14 @@ public final class ShardHost {
     }
   }
 
-  public void handleNodeConnected(int nodeId) {
+  void handleNodeConnected(int nodeId) {
     if (replica != null) {
       replica.handleNodeConnected(nodeId);
     }
   }
 
   /** Reports that messages to the leader of {@code otherShard} may have been lost. */
-  public void handleLinkReset(int otherShard) {
+  void handleLinkReset(int otherShard) {
     Leadership leadership = getLeadership();
     if (leadership != null && otherShard != shard) {
       leadership.handleLinkReset(otherShard);
@@ -206,7 +230,7 @@ public final class ShardHost {
   }
 
   /** Reports that this shard's route has changed. */
-  public void handleRoute() {
+  void handleRoute() {
     Route route = getRoute();
     if (route.membership().listAllNodeIds().contains(directory.getOwnNodeId())) {
       mayHaveLostReplica = true;
@@ -218,7 +242,7 @@ public final class ShardHost {
     }
   }
 
-  public void handleTick() {
+  void handleTick() {
     if (isReplacingReplica) {
       return;
     }
@@ -231,7 +255,7 @@ public final class ShardHost {
     if (isReplacingReplica) {
       return;
     }
-    snapshotSender.handleTick();
+
     if (replica != null) {
       replica.handleTick();
     }
@@ -246,35 +270,27 @@ public final class ShardHost {
     if (isReplacingReplica) {
       return;
     }
-    if (replica == null || !replica.startCheckpoint()) {
-      finishCheckpoint();
+    if (replica == null) {
+      identity.saveAgain();
+    } else {
+      replica.step(replica::startCheckpoint);
     }
     publishUsage();
   }
 
-  /** Makes {@code nodeId} the shard's leader; returns why that is impossible, or null. */
-  public @Nullable String transferLeadership(int nodeId) {
-    GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
-    return maintenance == null
-        ? "node " + directory.getOwnNodeId() + " does not lead shard " + shard
-        : maintenance.preferLeader(nodeId);
-  }
-
-  public void handlePlacementChange(PlacementChange change) {
-    GroupMaintenance maintenance = replica == null ? null : replica.getMaintenance();
-    if (maintenance != null) {
-      maintenance.handlePlacementChange(change);
-    }
+  private void publishUsage() {
+    long syncedPosition = context.getServices().wal().getSyncedPosition();
+    usage =
+        replica != null
+            ? replica.measureUsage(syncedPosition)
+            : ShardUsage.createWithoutReplica(
+                identity.advancePin(Long.MAX_VALUE, syncedPosition),
+                !identity.isSynced(syncedPosition),
+                getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null);
   }
 
   public @Nullable ReplicaStatus getStatus() {
     return replica == null ? null : replica.getStatus();
-  }
-
-  /** Returns null if this node does not lead the shard, or has paused it already. */
-  public @Nullable BackupPause pauseForBackup(long timeoutNanos) {
-    Leadership leadership = getLeadership();
-    return leadership == null ? null : leadership.pauseForBackup(timeoutNanos);
   }
 
   /** Returns null if the node has no replica that a forced recovery may choose. */
@@ -286,13 +302,12 @@ public final class ShardHost {
 
   /** Returns the shard's epoch, as far as this node knows. */
   public int getEpoch() {
-    return Epochs.getEpoch(
-        Math.max(getRoute().term(), identity == null ? 0 : identity.replicaId()));
+    return Epochs.getEpoch(Math.max(getRoute().term(), identity.getReplicaId()));
   }
 
   /** Returns the highest epoch that this host has seen, in its own shard or on a link. */
   public int findHighestEpoch() {
-    StateMachine machine = findMachine();
+    StateMachine machine = replica == null ? null : replica.acquireMachine();
     ReplicaStatus status = getStatus();
     int ownEpoch = Math.max(getEpoch(), status == null ? 0 : Epochs.getLinkEpoch(status.term()));
     return Math.max(ownEpoch, machine == null ? 0 : machine.findHighestEpoch());
@@ -346,34 +361,9 @@ public final class ShardHost {
     return completion;
   }
 
-  long saveIdentity(Identity record) {
-    identity = record;
-    identityPosition = context.save(this, record);
-    if (replica != null && record instanceof Vote) {
-      replica.saveCommit();
-    }
-    return identityPosition;
-  }
-
-  void countLogBytes(int bytes) {
-    usage.countLogBytes(bytes);
-    context.countLoggedBytes(shard, bytes);
-  }
-
-  void finishCheckpoint() {
-    usage.handleCheckpoint();
-    if (identity != null) {
-      saveIdentity(identity);
-    }
-  }
-
   /** Returns null unless this node leads the shard. */
   public @Nullable Leadership getLeadership() {
     return replica == null ? null : replica.getLeadership();
-  }
-
-  private @Nullable StateMachine findMachine() {
-    return replica == null ? null : replica.acquireMachine();
   }
 
   private ReplicaMessage.LogReport createLogReport() {
@@ -383,7 +373,7 @@ public final class ShardHost {
         ? new ReplicaMessage.LogReport(
             shard,
             incarnation,
-            identity == null ? 0 : identity.replicaId() + 1,
+            identity.getReplicaId() == 0 ? 0 : identity.getReplicaId() + 1,
             null,
             quarantinedCommit)
         : new ReplicaMessage.LogReport(
@@ -413,8 +403,8 @@ public final class ShardHost {
     if (log == null) {
       log = new RaftLog(base);
       log.restoreEarlierTerms(recovered.termStarts());
-      context.save(this, new WalRecord.Reset(shard, base));
-      saveIdentity(vote);
+      context.getBatch().addRecord(new WalRecord.Reset(shard, base));
+      identity.save(vote);
     }
     // A fetched snapshot can be durable before the term that it came from.
     Vote current =
@@ -422,7 +412,7 @@ public final class ShardHost {
     SavedState saved =
         new SavedState(
             current.replicaId(), current.term(), current.votedFor(), recovered.commitIndex(), log);
-    replica = new Replica(this, saved, base.index(), context);
+    replica = new Replica(shard, identity, saved, base.index(), context);
   }
 
   private void resumeSeed(Member member, LogPrefix seed) {
@@ -432,10 +422,11 @@ public final class ShardHost {
   }
 
   private void createReplica(Member member) {
-    saveIdentity(new Vote(shard, member.replicaId(), 0, 0));
+    identity.save(new Vote(shard, member.replicaId(), 0, 0));
     replica =
         new Replica(
-            this,
+            shard,
+            identity,
             new SavedState(member.replicaId(), 0, 0, 0, new RaftLog(getOrigin())),
             0,
             context);
@@ -447,10 +438,13 @@ public final class ShardHost {
     if (current.getRecovery().stopIfRival(route.membership().nextReplicaId())) {
       // Every node keeps the same one of the two routes, so only this side notices the other.
       for (Member rival : route.membership().members()) {
-        context.sendToNode(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, replicaId));
+        context
+            .getBatch()
+            .addMessage(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, replicaId));
       }
     } else if (current.getRecovery().isUnchosen(route)) {
-      if (canReplaceReplica() && context.tryReserveSnapshotBytes(0, getUsage().stateBytes())) {
+      if (canReplaceReplica()
+          && context.getServices().admission().tryAdmitSnapshot(0, getUsage().stateBytes())) {
         UnchosenReplica unchosen = current.stopAsUnchosen();
         replica = null;
         isReplacingReplica = true;
@@ -472,7 +466,7 @@ public final class ShardHost {
 
   private void deleteReplica(long replicaId) {
     replica = null;
-    saveIdentity(new Tombstone(shard, replicaId));
+    identity.save(new Tombstone(shard, replicaId));
     hasStaleSnapshot = true;
   }
 
@@ -486,15 +480,19 @@ public final class ShardHost {
     if (member == null) {
       return;
     }
-    if (identity != null && member.replicaId() <= identity.replicaId()) {
+    if (member.replicaId() <= identity.getReplicaId()) {
       if (route.leader() != null
           && Epochs.getRecoveryId(member.replicaId())
-              == Epochs.getRecoveryId(identity.replicaId())) {
-        context.sendToNode(
-            route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
+              == Epochs.getRecoveryId(identity.getReplicaId())) {
+        context
+            .getBatch()
+            .addMessage(route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
       }
     } else if (member.isVoter()) {
-      context.reportSuspectDisk("it lacks replica " + member.replicaId() + " of shard " + shard);
+      context
+          .getServices()
+          .lifecycle()
+          .restartAsSuspect("it lacks replica " + member.replicaId() + " of shard " + shard);
     } else {
       LOGGER.info("shard {}: creating replica {} as a learner", shard, member.replicaId());
       createReplica(member);
@@ -503,7 +501,7 @@ public final class ShardHost {
 
   /** Without a durable tombstone, a restart would find a log that has lost its snapshot. */
   private void deleteStaleSnapshot() {
-    if (!isDeletingSnapshot && identityPosition < context.getServices().wal().getSyncedPosition()) {
+    if (!isDeletingSnapshot && identity.isSynced(context.getServices().wal().getSyncedPosition())) {
       isDeletingSnapshot = true;
       context.runInBackground(
           () -> context.getServices().snapshots().delete(shard),
@@ -512,15 +510,5 @@ public final class ShardHost {
             hasStaleSnapshot = false;
           });
     }
-  }
-
-  private void publishUsage() {
-    usage.publishUsage(
-        replica,
-        identity == null ? UsageTracker.NO_IDENTITY : identityPosition,
-        context.getServices().wal().getSyncedPosition(),
-        replica == null
-            ? getRoute().membership().findMemberOnNode(directory.getOwnNodeId()) == null
-            : replica.isServing());
   }
 }

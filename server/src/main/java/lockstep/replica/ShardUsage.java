@@ -31,4 +31,11 @@ public record ShardUsage(
     long entryCount,
     @Nullable ShardLoad load,
     boolean isCheckpointing,
-    boolean isSettled) {}
+    boolean isSettled) {
+
+  static ShardUsage createWithoutReplica(
+      long pinnedPosition, boolean isSyncing, boolean isSettled) {
+    return new ShardUsage(
+        pinnedPosition, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, null, isSyncing, isSettled);
+  }
+}

@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import lockstep.node.NodeOptions;
+import lockstep.environment.NodeOptions;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.shard.ShardOptions;
 import lockstep.transport.Address;

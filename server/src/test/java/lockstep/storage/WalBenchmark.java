@@ -12,8 +12,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import lockstep.environment.NodeOptions;
 import lockstep.local.FileTrees;
-import lockstep.node.NodeOptions;
 import org.HdrHistogram.Histogram;
 
 /** Measures the WAL in a temporary directory under the path given as the only argument. */

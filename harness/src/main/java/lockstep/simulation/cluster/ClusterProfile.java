@@ -6,7 +6,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import lockstep.node.NodeOptions;
+import lockstep.environment.NodeOptions;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.time.Timeouts;

@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.checker.SequencingChecker;
 import lockstep.client.core.ClientCore;
-import lockstep.node.NodeOptions;
+import lockstep.environment.NodeOptions;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.ShardStatistics;

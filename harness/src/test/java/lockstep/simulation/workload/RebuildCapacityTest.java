@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
-import lockstep.node.ResourceLimits;
+import lockstep.environment.ResourceLimits;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;

@@ -18,7 +18,7 @@ import lockstep.client.core.ReadHandler;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
-import lockstep.node.NodeOptions;
+import lockstep.environment.NodeOptions;
 import lockstep.peer.DataConnections;
 import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import lockstep.node.ResourceLimits;
+import lockstep.environment.ResourceLimits;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,84 @@
+package lockstep.control;
+
+import lockstep.cluster.Route;
+import lockstep.peer.Peer;
+import lockstep.peer.PeerDirectory;
+import lockstep.raft.Member;
+import lockstep.replica.ShardLoops;
+import lockstep.replica.context.NodeServices;
+import lockstep.shard.link.Epochs;
+import lockstep.storage.NodeStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Removes the quarantined files once no shard can need them. Runs on the control loop. */
+final class QuarantineCleaner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuarantineCleaner.class);
+
+  private final ShardLoops loops;
+  private final NodeStorage storage;
+  private final NodeServices services;
+  private final PeerDirectory directory;
+  private boolean hasQuarantine;
+
+  QuarantineCleaner(ShardLoops loops, NodeStorage storage, NodeServices services) {
+    this.loops = loops;
+    this.storage = storage;
+    this.services = services;
+    directory = services.directory();
+    hasQuarantine = storage.hasQuarantine();
+  }
+
+  /**
+   * Returns whether the shard has replaced the quarantined replica, and its other live voters are a
+   * majority of a complete group. A quorum without it has committed that change, and so has every
+   * earlier entry.
+   */
+  private boolean hasMajorityElsewhere(Route route) {
+    Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
+    return own != null
+        && own.incarnation() == directory.getOwnIncarnation()
+        && route.membership().getVoters().stream().filter(this::isOnLivePeer).count()
+            > directory.getDescriptor().replicaCount() / 2;
+  }
+
+  private boolean isOnLivePeer(Member member) {
+    Peer peer = directory.findPeer(member.nodeId());
+    return peer != null && peer.isAlive() && peer.getIncarnation() == member.incarnation();
+  }
+
+  void handleTick() {
+    boolean isSpaceNeeded = services.admission().takeRefusal();
+    // A shard without a leader may need the quarantined files for a forced recovery.
+    if (hasQuarantine
+        && services.routes().getRoutes().stream()
+            .allMatch(
+                route ->
+                    route.leader() != null
+                        && directory.isAlive(route.leader())
+                        && (loops.getHost(route.shard()).isSettledFor(route)
+                            || (isSpaceNeeded && hasMajorityElsewhere(route))))) {
+      hasQuarantine = false;
+      if (isQuarantineOlderThanForce()) {
+        LOGGER.warn("the quarantine precedes a forced recovery; renaming its files to unchosen-*");
+        services.runInBackground(storage::keepQuarantineAsUnchosen);
+      } else {
+        LOGGER.info(
+            "{}; deleting the quarantined files",
+            isSpaceNeeded
+                ? "the rebuild lacks disk space, and every shard has a majority"
+                : "every replica has been rebuilt");
+        services.runInBackground(storage::deleteQuarantine);
+      }
+    }
+  }
+
+  /** Such a quarantine may have acknowledged writes that the shard has continued without. */
+  private boolean isQuarantineOlderThanForce() {
+    return services.quarantinedCommits().entrySet().stream()
+        .anyMatch(
+            commit ->
+                Epochs.getLinkEpoch(commit.getValue().term())
+                    < Epochs.getLinkEpoch(services.routes().getRoute(commit.getKey()).term()));
+  }
+}

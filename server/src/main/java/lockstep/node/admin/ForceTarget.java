@@ -1,0 +1,190 @@
+package lockstep.node.admin;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import lockstep.admin.AdminReply;
+import lockstep.admin.RecoveryRequest;
+import lockstep.admin.Survivor;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.node.core.ClusterNode;
+import lockstep.node.core.NodeCore;
+import lockstep.raft.Membership;
+import lockstep.raft.RaftLog;
+import lockstep.replica.ShardHost;
+import lockstep.replica.ShardLoop;
+import lockstep.replica.recovery.QuarantinedReplica;
+import lockstep.shard.StateMachine;
+import lockstep.shard.StateMachineFactory;
+import lockstep.shard.link.Epochs;
+import lockstep.storage.InactiveStorage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in a forced recovery: it lists its copies of shards, and continues from one. */
+final class ForceTarget {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForceTarget.class);
+
+  private final NodeCore node;
+  private final ClusterNode cluster;
+  private final List<InactiveStorage> quarantines = new ArrayList<>();
+  private final Map<Survivor, QuarantinedReplica> quarantinedReplicas = new LinkedHashMap<>();
+
+  ForceTarget(NodeCore node, ClusterNode cluster) {
+    this.node = node;
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<AdminReply> findSurvivors() {
+    List<Survivor> survivors = Collections.synchronizedList(new ArrayList<>());
+    AtomicInteger highestEpoch = new AtomicInteger();
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    for (ShardHost host : cluster.getShards().getHosts()) {
+      steps.add(
+          CompletableFuture.runAsync(
+              () -> {
+                Optional.ofNullable(host.describeSurvivor()).ifPresent(survivors::add);
+                highestEpoch.accumulateAndGet(host.findHighestEpoch(), Math::max);
+              },
+              cluster.getShards().getOwner(host.getShard())));
+    }
+    steps.add(RecoverySession.runInBackground(node, () -> survivors.addAll(readQuarantines())));
+    return RecoverySession.awaitAll(steps)
+        .thenApply(
+            unused ->
+                new AdminReply.Survivors(
+                    survivors,
+                    highestEpoch.get(),
+                    cluster.getShards().getHosts().stream()
+                        .map(ShardHost::getShard)
+                        .filter(cluster.getServices().reachability()::isReachable)
+                        .toList()));
+  }
+
+  private synchronized List<Survivor> readQuarantines() throws IOException {
+    closeQuarantines();
+    quarantines.addAll(InactiveStorage.openQuarantines(node.getEnvironment().disk()));
+    for (InactiveStorage storage : quarantines) {
+      for (QuarantinedReplica replica : QuarantinedReplica.readAll(storage, getDescriptor())) {
+        RaftLog log = replica.log();
+        quarantinedReplicas.put(
+            new Survivor(
+                replica.shard(),
+                node.getOptions().nodeId(),
+                storage.getIncarnation(),
+                Survivor.Condition.QUARANTINED,
+                replica.computeHistoryId(),
+                log.getLastTerm(),
+                log.getLastIndex(),
+                log.getMembership(log.getLastIndex())),
+            replica);
+      }
+    }
+    return List.copyOf(quarantinedReplicas.keySet());
+  }
+
+  CompletableFuture<AdminReply> skipAbsentVoters(
+      List<Integer> shards, int epoch, long unixSeconds) {
+    if (epoch < 1 || epoch > Epochs.MAX_EPOCH) {
+      return RecoverySession.refuse("epoch " + epoch + " is not in 1.." + Epochs.MAX_EPOCH);
+    }
+    LOGGER.warn("shards {}: continuing without their absent voters", shards);
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    for (int shard : shards) {
+      ShardLoop owner = cluster.getShards().getOwner(shard);
+      steps.add(
+          CompletableFuture.runAsync(
+              () -> cluster.getShards().getHost(shard).skipAbsentVoters(epoch, unixSeconds),
+              owner));
+    }
+    return RecoverySession.awaitAll(steps);
+  }
+
+  CompletableFuture<AdminReply> forceShard(RecoveryRequest.Force request) {
+    int shard = request.shard();
+    ShardLoop owner = cluster.getShards().getOwner(shard);
+    return RecoverySession.runInBackground(node, () -> loadState(shard, request.source()))
+        .thenComposeAsync(
+            state -> {
+              String refusal = findRefusal(request);
+              if (refusal != null) {
+                return RecoverySession.refuse(refusal);
+              }
+              LOGGER.warn("shard {}: carrying out {}", shard, request);
+              Survivor source = request.source();
+              Membership former =
+                  source != null
+                      ? source.membership()
+                      : cluster.getServices().routes().getRoute(shard).membership();
+              return cluster
+                  .getShards()
+                  .getHost(shard)
+                  .startEpoch(
+                      request.epoch(),
+                      request.unixSeconds(),
+                      state.orElse(null),
+                      former.listAllNodeIds());
+            },
+            owner)
+        .thenApply(unused -> new AdminReply.Done());
+  }
+
+  private @Nullable String findRefusal(RecoveryRequest.Force request) {
+    int shard = request.shard();
+    ShardHost host = cluster.getShards().getHost(shard);
+    Survivor source = request.source();
+    if (cluster.getServices().reachability().isReachable(shard)) {
+      return "shard " + shard + " has a leader again, and needs no forced recovery";
+    } else if (request.epoch() <= host.getEpoch() || request.epoch() > Epochs.MAX_EPOCH) {
+      return "epoch " + request.epoch() + " is not available: is another `force` running?";
+    } else if (!host.canReplaceReplica()
+        || (source != null && !source.isQuarantined() && !source.equals(host.describeSurvivor()))) {
+      return "the replica of shard " + shard + " is busy or has changed: repeat the command";
+    }
+    return null;
+  }
+
+  /** Returns nothing if {@code source} is the running replica. */
+  private synchronized Optional<StateMachine> loadState(int shard, @Nullable Survivor source)
+      throws IOException {
+    StateMachineFactory factory = node.getEnvironment().stateMachineFactory();
+    int shardCount = getDescriptor().shardCount();
+    if (source == null) {
+      return Optional.of(factory.createEmpty(shard, shardCount));
+    } else if (!source.isQuarantined()) {
+      return Optional.empty();
+    }
+    QuarantinedReplica replica = quarantinedReplicas.get(source);
+    if (replica == null || replica.shard() != shard) {
+      throw new IOException("this connection has not listed " + source);
+    }
+    return Optional.of(replica.loadState(factory, shardCount));
+  }
+
+  private ClusterDescriptor getDescriptor() {
+    return cluster.getServices().directory().getDescriptor();
+  }
+
+  void close() {
+    node.getEnvironment().backgroundExecutor().execute(this::closeQuarantines);
+  }
+
+  private synchronized void closeQuarantines() {
+    for (InactiveStorage storage : quarantines) {
+      try {
+        storage.close();
+      } catch (IOException failure) {
+        LOGGER.warn("A quarantined file did not close", failure);
+      }
+    }
+    quarantines.clear();
+    quarantinedReplicas.clear();
+  }
+}

@@ -1,0 +1,101 @@
+package lockstep.node.admin;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import lockstep.admin.AdminReply;
+import lockstep.admin.RecoveryRequest;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Placement;
+import lockstep.environment.ResourceLimits;
+import lockstep.node.core.NodeCore;
+import lockstep.replica.wal.SeedSnapshot;
+import lockstep.storage.NodeStorage;
+import lockstep.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the first state of a node's replicas, before the cluster of a restore is created. */
+final class RestoreTarget {
+  private final NodeCore node;
+  private @Nullable ClusterDescriptor descriptor;
+  private SnapshotStore.@Nullable Writer writer;
+  private int currentShard;
+
+  RestoreTarget(NodeCore node) {
+    this.node = node;
+  }
+
+  /** Allows heap pressure, since the backup may come from equal servers that had it. */
+  CompletableFuture<AdminReply> checkCapacity(long heapBytes) {
+    ResourceLimits limits = node.getOptions().limits();
+    if (limits.isStateCritical(heapBytes)) {
+      return RecoverySession.refuse(
+          "the replicas of node %d would take %d MiB, and its max-state-size is %d MiB: give it a larger heap, or restore to another number of servers"
+              .formatted(
+                  node.getOptions().nodeId(), heapBytes >> 20, limits.maxStateBytes() >> 20));
+    }
+    return CompletableFuture.completedFuture(new AdminReply.Done());
+  }
+
+  /** Runs on the control loop, like {@link NodeCore#joinCluster}, which it must not overlap. */
+  CompletableFuture<AdminReply> beginRestore(ClusterDescriptor planned) {
+    if (node.getCluster() != null) {
+      return RecoverySession.refuse(
+          "the server already belongs to a cluster: restore to servers with empty data directories");
+    } else if (node.getStorage().hasQuarantine()) {
+      return RecoverySession.refuse(node.describeMissingCluster());
+    }
+    try {
+      node.getStorage().beginRestore(planned.clusterId());
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    descriptor = planned;
+    return CompletableFuture.completedFuture(new AdminReply.Done());
+  }
+
+  CompletableFuture<AdminReply> writeChunk(RecoveryRequest.Upload upload) {
+    ClusterDescriptor planned = descriptor;
+    if (planned == null || node.getCluster() != null) {
+      return RecoverySession.refuse("no restore is in progress on this connection");
+    } else if (upload.shard() < 0 || upload.shard() >= planned.shardCount()) {
+      return RecoverySession.refuse("the cluster has no shard " + upload.shard());
+    }
+    return RecoverySession.runInBackground(node, () -> writeChunk(planned, upload));
+  }
+
+  private synchronized AdminReply writeChunk(
+      ClusterDescriptor planned, RecoveryRequest.Upload upload) throws IOException {
+    NodeStorage storage = node.getStorage();
+    if (writer == null) {
+      currentShard = upload.shard();
+      writer =
+          SeedSnapshot.createWriter(
+              storage.getSnapshots(),
+              currentShard,
+              0,
+              Placement.getInitialMembership(planned, currentShard));
+    } else if (currentShard != upload.shard()) {
+      throw new IOException("the upload of shard " + currentShard + " is incomplete");
+    }
+    writer.getOutput().write(upload.data());
+    if (upload.data().length == 0) {
+      storage.publishRestoredSnapshot(planned.clusterId(), writer);
+      writer = null;
+    }
+    return new AdminReply.Done();
+  }
+
+  void close() {
+    node.getEnvironment().backgroundExecutor().execute(this::discardUpload);
+  }
+
+  private synchronized void discardUpload() {
+    try {
+      if (writer != null) {
+        writer.discard();
+      }
+    } catch (IOException failure) {
+      node.getEnvironment().supervisor().halt(failure);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package lockstep.peer;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+import lockstep.cluster.RoutingTable;
+import lockstep.time.Timeouts;
+
+/** Which shards have recently had a live leader. The control loop writes; any thread reads. */
+public final class ShardReachability {
+  /** Control ticks without a live leader after which a shard counts as unreachable. */
+  private static final int UNREACHABLE_TICK_COUNT = 4 * Timeouts.CONTROL_TICKS_PER_FAILURE_TIMEOUT;
+
+  private final PeerDirectory directory;
+  private final RoutingTable routes;
+  private final AtomicLongArray lastReachableTicks;
+  private volatile long tickCount;
+
+  public ShardReachability(PeerDirectory directory, RoutingTable routes) {
+    this.directory = directory;
+    this.routes = routes;
+    lastReachableTicks = new AtomicLongArray(directory.getDescriptor().shardCount());
+  }
+
+  public boolean isReachable(int shard) {
+    return tickCount - lastReachableTicks.get(shard) <= UNREACHABLE_TICK_COUNT;
+  }
+
+  /** Samples the leaders at control tick number {@code tick}. */
+  public void refresh(long tick) {
+    for (int shard = 0; shard < lastReachableTicks.length(); shard++) {
+      Integer leader = routes.getRoute(shard).leader();
+      if (leader != null && directory.isAlive(leader)) {
+        lastReachableTicks.set(shard, tick);
+      }
+    }
+    tickCount = tick;
+  }
+}

@@ -1,0 +1,124 @@
+package lockstep.replica.checkpoint;
+
+import java.util.function.Consumer;
+import lockstep.raft.LogPrefix;
+import lockstep.raft.RaftReplica;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage.SnapshotChunk;
+import lockstep.replica.transfer.SnapshotFetch;
+import lockstep.replica.wal.SnapshotFormat;
+import lockstep.replica.wal.SnapshotFormat.Header;
+import lockstep.shard.StateMachine;
+import lockstep.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces a replica's published snapshot, by writing or by fetching one; never both at once. */
+public final class Checkpointer {
+  private record Capture(LogPrefix prefix, StateMachine.Snapshot snapshot, long startNanos) {}
+
+  private final int shard;
+  private final RaftReplica raft;
+  private final ReplicaContext context;
+  private final Consumer<Header> onPublished;
+
+  private long snapshotIndex;
+  private @Nullable Capture capture;
+  private @Nullable SnapshotFetch fetch;
+  private boolean isWriting;
+
+  public Checkpointer(
+      int shard,
+      RaftReplica raft,
+      long snapshotIndex,
+      ReplicaContext context,
+      Consumer<Header> onPublished) {
+    this.shard = shard;
+    this.raft = raft;
+    this.snapshotIndex = snapshotIndex;
+    this.context = context;
+    this.onPublished = onPublished;
+  }
+
+  /** Returns the index of the published snapshot, or 0 if there is none. */
+  public long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  /** Returns whether a background task may still replace the published snapshot. */
+  public boolean isPublishing() {
+    return isWriting || fetch != null;
+  }
+
+  public boolean isBusy() {
+    return isPublishing() || capture != null;
+  }
+
+  /** Captures {@code machine}. A leader's state is speculative, so writing waits for the commit. */
+  public void startWriting(StateMachine machine, long appliedIndex) {
+    capture =
+        new Capture(
+            raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot(), context.nanoTime());
+    writeIfCommitted();
+  }
+
+  /**
+   * Drops a capture that awaits its commit without a live leader, or for longer than any election
+   * timeout. Returns whether it did.
+   */
+  public boolean dropStalledCapture() {
+    long timeoutNanos = context.getServices().timeouts().getBlockedElectionNanos();
+    if (capture == null
+        || (raft.hasLiveLeader() && context.nanoTime() - capture.startNanos() <= timeoutNanos)) {
+      return false;
+    }
+    capture = null;
+    return true;
+  }
+
+  public void startFetching(int sourceNodeId) {
+    if (!isPublishing()) {
+      capture = null;
+      fetch = new SnapshotFetch(shard, sourceNodeId, raft.getCommitIndex(), context, this::finish);
+    }
+  }
+
+  public void handleChunk(SnapshotChunk chunk) {
+    if (fetch != null) {
+      fetch.handleChunk(chunk);
+    }
+  }
+
+  public void handleTruncation(long firstRemovedIndex) {
+    if (capture != null && capture.prefix().index() >= firstRemovedIndex) {
+      capture = null;
+    }
+  }
+
+  public void writeIfCommitted() {
+    Capture committed = capture;
+    if (committed == null || committed.prefix().index() > raft.getCommitIndex()) {
+      return;
+    }
+    capture = null;
+    isWriting = true;
+    Header header =
+        new Header(committed.prefix(), raft.getLog().listTermStarts(committed.prefix().index()));
+    context.runInBackground(
+        () -> {
+          SnapshotStore.Writer writer = context.getServices().snapshots().create(shard);
+          SnapshotFormat.writeHeader(writer.getOutput(), header);
+          committed.snapshot().writeTo(writer.getOutput());
+          writer.publish();
+        },
+        () -> finish(header));
+  }
+
+  private void finish(@Nullable Header published) {
+    isWriting = false;
+    fetch = null;
+    if (published != null) {
+      snapshotIndex = published.prefix().index();
+      onPublished.accept(published);
+    }
+  }
+}

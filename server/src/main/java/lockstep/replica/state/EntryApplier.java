@@ -1,0 +1,103 @@
+package lockstep.replica.state;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import lockstep.raft.LogEntry;
+import lockstep.shard.StateMachine;
+
+/**
+ * Applies entries to one state machine in order, off the event loop where that is worth a wake-up.
+ * Nothing waits for a follower's state, whereas every request waits for the loop. Only the loop may
+ * call these methods.
+ */
+public final class EntryApplier {
+  /** Smaller batches cost less to apply than to hand over. */
+  private static final long MIN_BACKGROUND_BYTES = 1024;
+
+  /** Queued size above which the loop applies batches too. */
+  private static final long MAX_QUEUED_BYTES = 256 * 1024;
+
+  private record Batch(long firstIndex, List<LogEntry> entries, long bytes) {}
+
+  private final StateMachine machine;
+  private final Executor backgroundExecutor;
+
+  /** A batch leaves the queue only after it has been applied. */
+  private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+  /** Guarded by this object's monitor. It stays true if applying a batch throws. */
+  private boolean isBatchIncomplete;
+
+  EntryApplier(StateMachine machine, Executor backgroundExecutor) {
+    this.machine = machine;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  /** Queues {@code entries}, which start at {@code firstIndex} and have {@code bytes} in all. */
+  void addEntries(long firstIndex, List<LogEntry> entries, long bytes) {
+    while (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      applyNextBatch();
+    }
+    boolean isIdle = batches.isEmpty();
+    queuedBytes.addAndGet(bytes);
+    batches.add(new Batch(firstIndex, entries, bytes));
+    if (isIdle && bytes < MIN_BACKGROUND_BYTES) {
+      applyAllBatches();
+    } else if (isScheduled.compareAndSet(false, true)) {
+      backgroundExecutor.execute(this::applyInBackground);
+    }
+  }
+
+  /**
+   * Applies every queued entry and returns the state machine, which no other thread uses until the
+   * next {@link #addEntries}.
+   */
+  StateMachine acquireMachine() {
+    applyAllBatches();
+    return machine;
+  }
+
+  private void applyInBackground() {
+    do {
+      applyAllBatches();
+      isScheduled.set(false);
+    } while (!batches.isEmpty() && isScheduled.compareAndSet(false, true));
+  }
+
+  private void applyAllBatches() {
+    while (!batches.isEmpty()) {
+      applyNextBatch();
+    }
+  }
+
+  private synchronized void applyNextBatch() {
+    Batch batch = batches.peek();
+    if (batch == null) {
+      return;
+    }
+    if (isBatchIncomplete) {
+      throw new IllegalStateException(
+          "applying the entries from index " + batch.firstIndex() + " has failed before");
+    }
+    isBatchIncomplete = true;
+    for (int offset = 0; offset < batch.entries().size(); offset++) {
+      applyEntry(machine, batch.firstIndex() + offset, batch.entries().get(offset));
+    }
+    isBatchIncomplete = false;
+    queuedBytes.addAndGet(-batch.bytes());
+    batches.remove();
+  }
+
+  public static void applyEntry(StateMachine target, long index, LogEntry entry) {
+    if (entry.hasCommands()) {
+      target.applyEntry(index, entry.payload());
+    }
+  }
+}

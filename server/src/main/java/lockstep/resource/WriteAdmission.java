@@ -1,0 +1,149 @@
+package lockstep.resource;
+
+import java.util.Map;
+import lockstep.memory.ResourcePressure;
+import lockstep.storage.WriteAheadLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides from the latest {@link ResourceStatus} what a node may write: its leaders' inputs, and
+ * the entries and snapshots that other leaders send. Thread-safe.
+ */
+public final class WriteAdmission {
+  /** What a leader does with its inputs. */
+  public enum Decision {
+    ACCEPT,
+    /** The sessions that log much wait. */
+    THROTTLE,
+    /** All inputs wait. */
+    PAUSE
+  }
+
+  /** Critical disk pressure lowers the rate of the log by this factor. */
+  private static final int CRITICAL_SLOWDOWN = 8;
+
+  /** Entries leave this fraction of a segment to records that cannot be refused, such as votes. */
+  private static final int SEGMENT_MARGIN_DIVISOR = 16;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteAdmission.class);
+
+  private final DiskThresholds thresholds;
+  private final WriteAheadLog wal;
+  private final long segmentBytes;
+  private final LogThrottle throttle;
+  private volatile ResourceStatus status;
+
+  /** Admitted bytes of catch-ups that the last sample may not reflect. Each sample halves them. */
+  private long recentBytes;
+
+  /** The value of {@code recentBytes} at the last sample. */
+  private long unsampledBytes;
+
+  private boolean hasRefused;
+  private boolean hasWarned;
+
+  public WriteAdmission(
+      DiskThresholds thresholds,
+      WriteAheadLog wal,
+      long segmentBytes,
+      int shardCount,
+      long fileSystemFreeBytes) {
+    this.thresholds = thresholds;
+    this.wal = wal;
+    this.segmentBytes = segmentBytes;
+    throttle = new LogThrottle(shardCount);
+    status = ResourceStatus.createInitial(fileSystemFreeBytes);
+  }
+
+  public DiskThresholds getThresholds() {
+    return thresholds;
+  }
+
+  public ResourceStatus getStatus() {
+    return status;
+  }
+
+  public synchronized void handleSample(ResourceStatus sample) {
+    throttle.addAllowance(thresholds.throttledLogBytes());
+    status = sample;
+    unsampledBytes = recentBytes;
+    recentBytes /= 2;
+  }
+
+  /**
+   * Requests that add no data still lengthen the log, and must not fill the disk of a replica
+   * before snapshots free it.
+   */
+  public Decision admitInputs(int shard) {
+    return findDiskPressure(shard) == null ? Decision.ACCEPT : throttle.getDecision(shard);
+  }
+
+  /** Counts an entry of {@code bytes} that this node has logged for {@code shard}. */
+  public void countEntry(int shard, long bytes) {
+    ResourcePressure pressure = findDiskPressure(shard);
+    if (pressure != null) {
+      throttle.countBytes(shard, pressure.isCritical() ? CRITICAL_SLOWDOWN * bytes : bytes);
+    }
+  }
+
+  private @Nullable ResourcePressure findDiskPressure(int shard) {
+    Map<Integer, ResourcePressure> pressures = status.pressuresByShard();
+    ResourcePressure pressure = pressures.isEmpty() ? null : pressures.get(shard);
+    return pressure != null && pressure.resource() == ResourcePressure.Resource.DISK
+        ? pressure
+        : null;
+  }
+
+  /**
+   * Returns whether a follower may log {@code bytes} of entries. Uncommitted ones may free space,
+   * and their leader limits their rate, so they fail only if the WAL's files are full and the next
+   * does not fit. Committed ones are a catch-up, which no leader limits.
+   */
+  public boolean tryAdmitEntries(long bytes, boolean isCommitted) {
+    if (status.isLogStalled()) {
+      return false;
+    }
+    long requiredBytes = bytes + segmentBytes / SEGMENT_MARGIN_DIVISOR;
+    long newFileBytes = wal.getNewFileBytes(requiredBytes);
+    if (!isCommitted) {
+      return newFileBytes <= status.fileSystemFreeBytes() || wal.hasCapacity(requiredBytes);
+    }
+    // A short WAL may grow, because only a segment that it has left can be reused.
+    boolean isSmall =
+        newFileBytes == 0 || wal.getEndPosition() - wal.getStartPosition() < 2 * segmentBytes;
+    return tryAdmitCatchUp(bytes, isSmall, newFileBytes);
+  }
+
+  /** Returns whether {@code bytes} may be written at {@code offset} of a fetched snapshot. */
+  public boolean tryAdmitSnapshot(long offset, long bytes) {
+    return tryAdmitCatchUp(bytes, offset + bytes <= thresholds.smallSnapshotBytes(), 0);
+  }
+
+  private synchronized boolean tryAdmitCatchUp(long bytes, boolean isSmall, long newFileBytes) {
+    long minFreeBytes =
+        isSmall
+            ? thresholds.smallCatchUpBytes() + newFileBytes
+            : thresholds.largeCatchUpBytes() + segmentBytes;
+    if (unsampledBytes + recentBytes + bytes > status.fileSystemFreeBytes() - minFreeBytes) {
+      if (!hasWarned) {
+        LOGGER.warn(
+            "replicas stop catching up while that would leave less than {} MiB of disk free; see \"Full disk or heap\" in docs/operations.md",
+            minFreeBytes >> 20);
+        hasWarned = true;
+      }
+      hasRefused = true;
+      return false;
+    }
+    recentBytes += bytes;
+    return true;
+  }
+
+  /** Returns whether a catch-up has been refused since the last call. */
+  public synchronized boolean takeRefusal() {
+    boolean result = hasRefused;
+    hasRefused = false;
+    return result;
+  }
+}
