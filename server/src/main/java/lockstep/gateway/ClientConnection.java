@@ -3,6 +3,7 @@ package lockstep.gateway;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import lockstep.exchange.CyclePacer;
+import lockstep.exchange.InboundSession;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * A client's connection to this gateway. It checks each message and forwards its bytes. Reading
  * pauses while too many of them have not been handled.
  */
-public final class ClientConnection {
+public final class ClientConnection implements InboundSession {
   /** How often a client that waits for memory or for a socket is checked. */
   static final long RETRY_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -78,6 +79,7 @@ public final class ClientConnection {
         new Upstreams(id, host, gateway.getOutbox(), memory.openAccount(MemoryBudget.Use.INPUTS));
   }
 
+  @Override
   public void handleFrame(WireReader frame) {
     wasActive = true;
     undecoded.addBytes(-reservedFrameBytes);
@@ -93,7 +95,7 @@ public final class ClientConnection {
     }
   }
 
-  /** Reports that more of a frame of {@code frameBytes} has arrived, but not its end. */
+  @Override
   public void handlePartialFrame(int frameBytes) {
     wasActive = true;
     lastPartialFrameNanos = loop.nanoTime();
@@ -107,6 +109,7 @@ public final class ClientConnection {
   }
 
   /** Drops the messages that have not been forwarded. Idempotent. */
+  @Override
   public void handleClose() {
     if (isOpen) {
       isOpen = false;

@@ -6,7 +6,7 @@ import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
 import lockstep.environment.ResourceLimits;
 import lockstep.exchange.Exchange;
-import lockstep.gateway.ClientConnection;
+import lockstep.exchange.InboundSession;
 import lockstep.gateway.ConnectionLimits;
 import lockstep.gateway.Gateway;
 import lockstep.peer.DataConnections;
@@ -16,7 +16,6 @@ import lockstep.peer.PeerPositions;
 import lockstep.replica.context.NodeServices;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
-import lockstep.wire.WireReader;
 
 /** The work of the loop that owns the connections of clients and peers, and runs no shard. */
 public final class NetworkLoop {
@@ -93,43 +92,11 @@ public final class NetworkLoop {
   }
 
   public InboundSession openClientSession(Connection connection) {
-    ClientConnection client = gateway.addClient(connection);
-    return new InboundSession() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        client.handleFrame(frame);
-      }
-
-      @Override
-      public void handlePartialFrame(int frameBytes) {
-        client.handlePartialFrame(frameBytes);
-      }
-
-      @Override
-      public void handleClose() {
-        client.handleClose();
-      }
-    };
+    return gateway.addClient(connection);
   }
 
   public InboundSession openPeerSession(Connection connection, Peer peer, Boot peerBoot) {
-    DataConnections.Receiver receiver = peers.addAccepted(connection, peer, peerBoot);
-    return new InboundSession() {
-      @Override
-      public void handleFrame(WireReader frame) {
-        receiver.handleFrame(frame);
-      }
-
-      @Override
-      public void handlePartialFrame(int frameBytes) {
-        receiver.handlePartialFrame();
-      }
-
-      @Override
-      public void handleClose() {
-        receiver.handleClose();
-      }
-    };
+    return peers.addAccepted(connection, peer, peerBoot);
   }
 
   private void handleTick() {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Objects;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.environment.NodeOptions;
-import lockstep.network.InboundSession;
+import lockstep.exchange.InboundSession;
 import lockstep.node.admin.AdminSession;
 import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;

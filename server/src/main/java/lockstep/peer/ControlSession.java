@@ -1,6 +1,7 @@
 package lockstep.peer;
 
 import java.util.function.LongConsumer;
+import lockstep.exchange.InboundSession;
 import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.peer.PeerHello.Boot;
@@ -11,7 +12,7 @@ import lockstep.wire.WireReader;
  * The accepting side of a connection from a peer's {@link FailureDetector}. Runs on the control
  * loop.
  */
-public final class ControlSession {
+public final class ControlSession implements InboundSession {
   private final MessageSender<ControlMessage> sender;
 
   private final Boot boot;
@@ -36,6 +37,7 @@ public final class ControlSession {
     positionObserver = positions.createObserver(boot);
   }
 
+  @Override
   public void handleFrame(WireReader frame) {
     while (frame.hasRemaining()) {
       ControlMessage message = ControlMessage.CODEC.read(frame);

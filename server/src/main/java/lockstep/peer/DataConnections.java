@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import lockstep.exchange.Exchange;
+import lockstep.exchange.InboundSession;
 import lockstep.memory.QueueLimits;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.transport.Connection;
@@ -27,15 +28,6 @@ public final class DataConnections {
   public static final int LANE = 1;
 
   private static final Codec<Boot> BOOT_CODEC = Codec.of(Boot.class);
-
-  /** Receives the frames of an accepted connection, and its end. */
-  public interface Receiver {
-    void handleFrame(WireReader frame);
-
-    void handlePartialFrame();
-
-    void handleClose();
-  }
 
   private final EventLoop loop;
   private final Network network;
@@ -66,7 +58,7 @@ public final class DataConnections {
    * Takes over a connection that {@code peer} has opened, in place of any earlier one. It stays
    * unused while this node takes {@code peer} for down.
    */
-  public Receiver addAccepted(Connection connection, Peer peer, Boot peerBoot) {
+  public InboundSession addAccepted(Connection connection, Peer peer, Boot peerBoot) {
 
     DataConnection accepted = new DataConnection(peer);
     accepted.handleReady(connection);
@@ -105,7 +97,7 @@ public final class DataConnections {
     }
   }
 
-  private final class DataConnection implements PeerConnection.Listener, Receiver {
+  private final class DataConnection implements PeerConnection.Listener, InboundSession {
     final Peer peer;
     final long epoch;
     @Nullable PeerConnection outbound;
@@ -177,7 +169,7 @@ public final class DataConnections {
     }
 
     @Override
-    public void handlePartialFrame() {
+    public void handlePartialFrame(int frameBytes) {
       recordInput();
     }
 

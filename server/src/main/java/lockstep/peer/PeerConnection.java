@@ -21,7 +21,7 @@ final class PeerConnection implements ConnectionHandler {
 
     void handleFrame(WireReader frame);
 
-    default void handlePartialFrame() {}
+    default void handlePartialFrame(int frameBytes) {}
 
     void handleClose(String reason);
   }
@@ -106,7 +106,7 @@ final class PeerConnection implements ConnectionHandler {
 
   @Override
   public void handlePartialFrame(int frameBytes) {
-    listener.handlePartialFrame();
+    listener.handlePartialFrame(frameBytes);
   }
 
   @Override

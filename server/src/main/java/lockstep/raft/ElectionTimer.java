@@ -1,20 +1,23 @@
 package lockstep.raft;
 
+import java.time.Duration;
+import lockstep.time.Backoff;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica that has no leader starts its next pre-vote. */
 final class ElectionTimer {
-  private static final int MAX_BACKOFF_SHIFT = 4;
 
   private final RaftState state;
   private long deadlineNanos;
-  private int unsuccessfulTermCount;
+  private final Backoff voteBackoff;
 
   /** When the wait for an election began, until the sync of its vote has extended that wait. */
   private @Nullable Long voteNanos;
 
   ElectionTimer(RaftState state) {
     this.state = state;
+    Duration failureTimeout = state.timeouts.failureTimeout();
+    voteBackoff = new Backoff(failureTimeout.dividedBy(2), failureTimeout.multipliedBy(8));
     deadlineNanos = state.host.nanoTime();
   }
 
@@ -37,7 +40,7 @@ final class ElectionTimer {
             .filter(voter -> state.host.isNodeAlive(voter.nodeId()))
             .count();
     deadlineNanos = state.host.nanoTime() + rank * state.timeouts.getStaggerNanos();
-    unsuccessfulTermCount = 0;
+    voteBackoff.reset();
     voteNanos = null;
   }
 
@@ -48,8 +51,8 @@ final class ElectionTimer {
 
   /** Waits for an election to finish; longer each time, in case the disks are slow. */
   void scheduleAfterVote() {
-    int shift = Math.min(unsuccessfulTermCount++, MAX_BACKOFF_SHIFT);
-    scheduleRandomly((state.timeouts.getFailureNanos() / 2) << shift);
+    scheduleRandomly(voteBackoff.getDelayNanos());
+    voteBackoff.increaseDelay();
     voteNanos = state.host.nanoTime();
   }
 

@@ -37,7 +37,7 @@ final class ChannelWriter {
   /** A checked put of {@code byteCount} encoded bytes; {@code action} puts it in reserved room. */
   record ReservedPut(int byteCount, BiConsumer<PutReservation, PutListener> action) {}
 
-  /** Marks a put that fails during a shortage of disk or heap, where others wait. */
+  /** Marks a put that fails under disk or heap pressure, where others wait. */
   record RefusalListener(PutListener delegate) implements PutListener {
     @Override
     public void handleOutcome(Supplier<Boolean> outcome) {

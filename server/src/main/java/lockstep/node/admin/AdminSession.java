@@ -3,7 +3,7 @@ package lockstep.node.admin;
 import java.util.List;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
-import lockstep.network.InboundSession;
+import lockstep.exchange.InboundSession;
 import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;
 import lockstep.protocol.Handshake;

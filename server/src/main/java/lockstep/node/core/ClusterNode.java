@@ -10,8 +10,8 @@ import lockstep.control.ControlPlane;
 import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
+import lockstep.exchange.InboundSession;
 import lockstep.memory.SerialExecutor;
-import lockstep.network.InboundSession;
 import lockstep.network.NetworkLoop;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
@@ -118,8 +118,6 @@ public final class ClusterNode {
   public InboundSession openControlSession(Connection connection, PeerHello hello) {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(services.environment().controlLoop(), connection, ControlMessage.CODEC);
-    ControlSession session =
-        new ControlSession(sender, hello.boot(), positions, services.directory(), control);
-    return session::handleFrame;
+    return new ControlSession(sender, hello.boot(), positions, services.directory(), control);
   }
 }

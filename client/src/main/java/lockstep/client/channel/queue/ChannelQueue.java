@@ -106,7 +106,7 @@ public final class ChannelQueue implements Request.Holder {
   private @Nullable ChannelWrite finishClose;
 
   /** Why the shard refuses writes, until it accepts one. */
-  private @Nullable Result shortage;
+  private @Nullable Result pressureRefusal;
 
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
   private long retryTime = ClientScheduler.NEVER;
@@ -241,7 +241,7 @@ public final class ChannelQueue implements Request.Holder {
     if (finishClose != null && !finishClose.isHandlerPending()) {
       finishClose = null;
     }
-    if (entries.isEmpty() || (mode == Mode.REWINDING && shortage == null)) {
+    if (entries.isEmpty() || (mode == Mode.REWINDING && pressureRefusal == null)) {
       resumeSending();
     } else if (mode == Mode.REWINDING) {
       mode = Mode.BACKING_OFF;
@@ -251,7 +251,7 @@ public final class ChannelQueue implements Request.Holder {
 
   private void resumeSending() {
     mode = Mode.SENDING;
-    shortage = null;
+    pressureRefusal = null;
     retryTime = ClientScheduler.NEVER;
   }
 
@@ -341,12 +341,12 @@ public final class ChannelQueue implements Request.Holder {
       }
       return true;
     }
-    boolean isShortage = !(result instanceof Result.NotApplied);
+    boolean isUnderPressure = !(result instanceof Result.NotApplied);
     if (write.isAbandoned()
-        || (isShortage && (write.acceptsRefusal || !write.getOperation().canPark()))) {
+        || (isUnderPressure && (write.acceptsRefusal || !write.getOperation().canPark()))) {
       return true;
     }
-    shortage = isShortage ? result : shortage;
+    pressureRefusal = isUnderPressure ? result : pressureRefusal;
     enqueue(write);
     if (mode != Mode.REWINDING) {
       mode = Mode.REWINDING;
@@ -432,7 +432,7 @@ public final class ChannelQueue implements Request.Holder {
    */
   private void passBlockedWrites(long number, Result barrierResult) {
     // If no write is under way, other full channels have taken the credit.
-    if (isPaused() || (parkedCount == 0 && shortage == null && !submittedWrites.isEmpty())) {
+    if (isPaused() || (parkedCount == 0 && pressureRefusal == null && !submittedWrites.isEmpty())) {
       return;
     }
     Map.Entry<Long, Entry> next;
@@ -458,7 +458,7 @@ public final class ChannelQueue implements Request.Holder {
       endWrite(write, barrierResult);
     } else if (operation instanceof Operation.Offer
         || (operation instanceof Operation.Reserve && !operation.canPark())) {
-      endWrite(write, shortage == null ? new Result.WouldBlock() : shortage);
+      endWrite(write, pressureRefusal == null ? new Result.WouldBlock() : pressureRefusal);
     } else if (!operation.canPark()) {
       endWrite(write, barrierResult);
     }

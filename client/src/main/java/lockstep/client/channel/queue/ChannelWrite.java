@@ -32,7 +32,7 @@ public final class ChannelWrite extends Request {
     REMOVED
   }
 
-  /** Whether a put that a shortage refuses ends in that result, instead of waiting. */
+  /** Whether a put that resource pressure refuses ends in that result, instead of waiting. */
   final boolean acceptsRefusal;
 
   State state = State.QUEUED;

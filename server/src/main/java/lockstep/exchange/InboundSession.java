@@ -1,4 +1,4 @@
-package lockstep.network;
+package lockstep.exchange;
 
 import java.util.function.Consumer;
 import lockstep.wire.WireReader;
