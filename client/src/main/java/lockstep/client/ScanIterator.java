@@ -13,6 +13,7 @@ import lockstep.client.runtime.PendingResult;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
+import lockstep.protocol.ShardMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +43,9 @@ final class ScanIterator<T> implements Iterator<T> {
     subject = "a scan of \"" + Objects.toString(prefix, "") + '"';
     LocalTransaction.checkClusterAccess(subject);
     byte[] prefixBytes = prefix == null ? new byte[0] : prefix.getBytes();
-    int shardCount = client.getRuntime().getCore().getShardCount();
-    for (int shard = 0; shard < shardCount; shard++) {
-      if (prefix == null || !prefix.hasTag() || prefix.getShard(shardCount) == shard) {
+    ShardMap shardMap = new ShardMap(client.getRuntime().getCore().getShardCount());
+    for (int shard = 0; shard < shardMap.shardCount(); shard++) {
+      if (prefix == null || !prefix.hasTag() || shardMap.getOwner(prefix) == shard) {
         unsentRequests.add(new PageRequest(shard, prefixBytes, includesValues, ScanCursor.START));
       }
     }

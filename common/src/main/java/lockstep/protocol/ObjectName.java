@@ -63,14 +63,12 @@ public final class ObjectName implements Comparable<ObjectName> {
     return bytes;
   }
 
-  /** Returns the shard that owns this name. The mapping is part of the disk format. */
+  /**
+   * Returns the shard of this name's hash, which is part of the disk format. Only {@link ShardMap}
+   * decides from it which shard owns the name.
+   */
   public int getShard(int shardCount) {
     return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
-  }
-
-  /** Returns the hash of the tag, or of the whole name if it has none. */
-  int getShardHash() {
-    return shardHash;
   }
 
   /** Returns whether a tag selects the shard, which all longer names with this start share. */

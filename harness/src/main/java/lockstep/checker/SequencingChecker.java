@@ -15,14 +15,17 @@ import java.util.function.BiPredicate;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardMap;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
-import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.link.RoutedFootprint;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.transaction.Execution;
 import lockstep.wire.WireReader;
 
 /** Checks the order of transactions from the committed logs of all shards. */
@@ -32,7 +35,7 @@ public final class SequencingChecker {
   /** What a participant had granted when the decision of an attempt arrived. */
   private record Decision(long position, Proposal proposal) {}
 
-  private final int shardCount;
+  private final ShardMap shardMap;
   private final Map<AttemptKey, Command.Execute> executions = new LinkedHashMap<>();
   private final Map<AttemptKey, Map<Integer, Decision>> decisions = new HashMap<>();
   private final Set<RequestId> executedRequests = new HashSet<>();
@@ -45,7 +48,7 @@ public final class SequencingChecker {
   private final Map<ObjectName, TreeMap<Long, ByteBuffer>> valuesByChannel = new HashMap<>();
 
   private SequencingChecker(int shardCount) {
-    this.shardCount = shardCount;
+    shardMap = new ShardMap(shardCount);
   }
 
   /**
@@ -67,7 +70,7 @@ public final class SequencingChecker {
   }
 
   private void replayLog(int shard, List<byte[]> entries) {
-    ShardState state = new ShardState(shard, shardCount);
+    ShardState state = new ShardState(shard, shardMap.shardCount());
     state.channels.setListener(
         new ChannelListener() {
           @Override
@@ -90,9 +93,9 @@ public final class SequencingChecker {
   private void readCommand(int shard, Command command, Map<AttemptKey, Proposal> grants) {
     if (command instanceof Command.Grant grant) {
       Proposal proposal = grant.proposal();
-      Set<Integer> owners = proposal.footprint().splitByShard(shardCount).keySet();
       require(
-          owners.equals(Set.of(shard)) || (owners.isEmpty() && proposal.request() != null),
+          isOwner(shard, proposal.footprint())
+              && (!proposal.footprint().isEmpty() || proposal.request() != null),
           "own shards",
           "is not for shard " + shard,
           grant);
@@ -120,17 +123,34 @@ public final class SequencingChecker {
     }
   }
 
+  private boolean isOwner(int shard, Footprint footprint) {
+    return new RoutedFootprint(footprint, shardMap).findPart(shard).countNames()
+        == footprint.countNames();
+  }
+
   private void readExecution(int shard, Command.Execute execute) {
     require(executedRequests.add(execute.request()), "one position", "is repeated", execute);
     executions.put(new AttemptKey(shard, execute.attemptId()), execute);
-    Effects effects = execute.outcome().effects();
-    effects.selectShard(shard, shardCount).writes().stream()
-        .map(ObjectWrite::name)
-        .distinct()
+    execute
+        .execution()
+        .findEffects(shard)
+        .listWrittenKeys()
         .forEach(name -> useKey(name, execute.position()));
-    effects.puts().stream()
-        .filter(put -> Envelope.parse(put.value()).delayMillis() == 0)
-        .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
+
+    for (Execution.Part part : execute.execution().parts()) {
+      Effects effects = part.effects();
+      List<ObjectName> channels = effects.puts().stream().map(Effects.Put::channel).toList();
+      require(
+          isOwner(
+              part.owner(),
+              new Footprint(effects.listWrittenKeys(), effects.acknowledgements(), channels)),
+          "own shards",
+          "has effects that are not for shard " + part.owner(),
+          execute);
+      effects.puts().stream()
+          .filter(put -> Envelope.parse(put.value()).delayMillis() == 0)
+          .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
+    }
   }
 
   private void useKey(ObjectName name, long position) {
@@ -144,8 +164,13 @@ public final class SequencingChecker {
 
   private void checkAgreement(AttemptKey key, Command.Execute execute) {
     Map<Integer, Decision> byShard = Objects.requireNonNullElse(decisions.remove(key), Map.of());
+    List<Integer> participants =
+        execute.execution().parts().stream()
+            .map(Execution.Part::owner)
+            .filter(owner -> owner != key.coordinator())
+            .toList();
     require(
-        byShard.keySet().equals(Set.copyOf(execute.participants())),
+        byShard.keySet().equals(Set.copyOf(participants)),
         "one position",
         "was logged by shards " + byShard.keySet(),
         execute);
@@ -185,12 +210,10 @@ public final class SequencingChecker {
     executions.forEach(
         (key, execute) ->
             require(
-                execute.outcome().effects().writes().stream()
-                    .map(ObjectWrite::name)
-                    .anyMatch(
-                        name ->
-                            name.getShard(shardCount) == key.coordinator()
-                                || isDelegated.test(name, key.coordinator())),
+                !execute.execution().findEffects(key.coordinator()).writes().isEmpty()
+                    || execute.execution().parts().stream()
+                        .flatMap(part -> part.effects().listWrittenKeys().stream())
+                        .anyMatch(name -> isDelegated.test(name, key.coordinator())),
                 "own shards",
                 "ran on shard " + key.coordinator(),
                 execute));

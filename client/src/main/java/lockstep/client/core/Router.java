@@ -14,6 +14,7 @@ import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage;
+import lockstep.protocol.ShardMap;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Address;
 import lockstep.transport.Network;
@@ -29,6 +30,9 @@ final class Router implements ConnectionPool.Listener {
 
   /** Empty until a server has described the cluster. */
   private final List<ShardClient> shards = new ArrayList<>();
+
+  /** It has no shard before the first cluster view. */
+  private ShardMap shardMap = new ShardMap(0);
 
   /** The shard that gets transactions with no predicted key, while it is reachable. */
   private int defaultShardIndex;
@@ -71,7 +75,7 @@ final class Router implements ConnectionPool.Listener {
   }
 
   ShardClient getShard(ObjectName name) {
-    return shards.get(name.getShard(shards.size()));
+    return shards.get(shardMap.getOwner(name));
   }
 
   /** Requires the shard count to be known. */
@@ -216,6 +220,7 @@ final class Router implements ConnectionPool.Listener {
       for (int index = 0; index < pool.getShardCount(); index++) {
         shards.add(new ShardClient(index, pool, commands, random));
       }
+      shardMap = new ShardMap(shards.size());
       defaultShardIndex = random.nextInt(shards.size());
     }
     for (ShardRoute route : view.routes()) {

@@ -22,6 +22,7 @@ import lockstep.cluster.ReplicaPlanner;
 import lockstep.cluster.Route;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardMap;
 import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
@@ -362,7 +363,7 @@ public record ClusterStatus(
 
   /** Returns the shard that owns the atom, ref or channel {@code objectName}. */
   public Shard locateObject(String objectName) {
-    return shards.get(ObjectName.of(objectName).getShard(shards.size()));
+    return shards.get(new ShardMap(shards.size()).getOwner(ObjectName.of(objectName)));
   }
 
   /** Returns one line for logs and progress reports. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import lockstep.protocol.ShardMap;
 import lockstep.shard.legacy.LegacyClaims.Claim;
 import lockstep.shard.legacy.LegacyClaims.ClaimKey;
 import lockstep.shard.legacy.LegacyCommand.AttemptStep;
@@ -23,6 +24,7 @@ import lockstep.shard.legacy.LegacyLinkCommand.Propose;
 import lockstep.shard.legacy.LegacyLinkCommand.Step;
 import lockstep.shard.legacy.LegacyLinkCommand.Yield;
 import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RoutedFootprint;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.shard.state.ShardState;
@@ -88,7 +90,7 @@ final class LegacyAttempts {
       }
       Claim claim = getClaim(state.shard, id);
       transactions.applyUnordered(
-          execute.outcome().effects().selectShard(state.shard, state.shardCount), claim);
+          transactions.selectEffects(execute.outcome(), state.shard), claim);
       claims.removeClaim(claim);
     }
   }
@@ -96,18 +98,17 @@ final class LegacyAttempts {
   private void sendParts(
       long attemptId, Footprint footprint, Function<Footprint, Step> stepFactory) {
     List<Integer> participants = requireNonNull(attempts.get(attemptId), "attempt").participants;
-    footprint
-        .splitByShard(state.shardCount)
-        .forEach(
-            (shard, part) -> {
-              if (shard == state.shard) {
-                receiveStep(shard, stepFactory.apply(part));
-                return;
-              } else if (!participants.contains(shard)) {
-                participants.add(shard);
-              }
-              links.sendCommand(shard, stepFactory.apply(part));
-            });
+    RoutedFootprint routed = new RoutedFootprint(footprint, new ShardMap(state.shardCount));
+    for (int shard : routed.copyOwners()) {
+      Step step = stepFactory.apply(routed.findPart(shard));
+      if (shard == state.shard) {
+        receiveStep(shard, step);
+        continue;
+      } else if (!participants.contains(shard)) {
+        participants.add(shard);
+      }
+      links.sendCommand(shard, step);
+    }
   }
 
   void receiveStep(int source, Step step) {

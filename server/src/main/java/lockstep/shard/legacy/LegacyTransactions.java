@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ShardMap;
 import lockstep.shard.legacy.LegacyChannels.LegacyReservation;
 import lockstep.shard.legacy.LegacyClaims.Claim;
 import lockstep.shard.legacy.LegacyClaims.ClaimKey;
@@ -97,7 +98,7 @@ final class LegacyTransactions {
   }
 
   private void executeAttempt(Execute execute) {
-    Effects effects = execute.outcome().effects().selectShard(state.shard, state.shardCount);
+    Effects effects = selectEffects(execute.outcome(), state.shard);
     ClaimKey key = new ClaimKey(state.shard, execute.attemptId());
     recordPosition(execute.position());
     Map<ObjectName, List<byte[]>> valuesByChannel = groupPuts(effects);
@@ -122,8 +123,22 @@ final class LegacyTransactions {
     }
   }
 
+  /** The old formats name no owners, so each is that of the name's hash. */
+  Effects selectEffects(Outcome outcome, int shard) {
+    ShardMap shardMap = new ShardMap(state.shardCount);
+    Effects effects = outcome.effects();
+    return new Effects(
+        effects.writes().stream()
+            .filter(write -> shardMap.getOwner(write.name()) == shard)
+            .toList(),
+        effects.acknowledgements().stream()
+            .filter(id -> shardMap.getOwner(id.channel()) == shard)
+            .toList(),
+        effects.puts().stream().filter(put -> shardMap.getOwner(put.channel()) == shard).toList());
+  }
+
   Apply createApply(long attemptId, Outcome outcome, int participant) {
-    Effects effects = outcome.effects().selectShard(participant, state.shardCount);
+    Effects effects = selectEffects(outcome, participant);
     BundleId id = outcome.validatorBundle();
     return id != null && effects.writes().stream().anyMatch(write -> id.equals(findBundleId(write)))
         ? new Apply(attemptId, effects, new Bundle(id, state.bundles.getContent(id)))

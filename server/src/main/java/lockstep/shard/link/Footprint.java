@@ -1,7 +1,5 @@
 package lockstep.shard.link;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,40 +64,6 @@ public record Footprint(
         concatenate(keys, other.keys),
         concatenate(deliveries, other.deliveries),
         concatenate(putChannels, other.putChannels));
-  }
-
-  /** Returns the part on each shard that has one. */
-  public Int2ObjectMap<Footprint> splitByShard(int shardCount) {
-    Int2ObjectMap<Footprint> parts = new Int2ObjectArrayMap<>(4);
-    for (int index = 0; index < keys.size(); index++) {
-      ObjectName key = keys.get(index);
-      getPart(parts, key.getShard(shardCount)).keys.add(key);
-    }
-    for (int index = 0; index < deliveries.size(); index++) {
-      DeliveryId delivery = deliveries.get(index);
-      getPart(parts, delivery.channel().getShard(shardCount)).deliveries.add(delivery);
-    }
-    for (int index = 0; index < putChannels.size(); index++) {
-      ObjectName channel = putChannels.get(index);
-      getPart(parts, channel.getShard(shardCount)).putChannels.add(channel);
-    }
-    return parts;
-  }
-
-  private Footprint getPart(Int2ObjectMap<Footprint> parts, int shard) {
-    Footprint part = parts.get(shard);
-    if (part == null) {
-      part =
-          new Footprint(
-              createPartList(keys), createPartList(deliveries), createPartList(putChannels));
-      parts.put(shard, part);
-    }
-    return part;
-  }
-
-  /** Returns an empty list to which the elements of {@code elements} can be added. */
-  private static <T> List<T> createPartList(List<T> elements) {
-    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
   }
 
   private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {

@@ -36,10 +36,6 @@ public final class LinkTable {
     this.listener = listener;
   }
 
-  public int getShardCount() {
-    return links.length;
-  }
-
   /** Returns the epoch of this shard's last forced recovery, or 0. */
   public int getOwnEpoch() {
     return ownEpoch;

@@ -109,6 +109,10 @@ final class KeyQueue {
     return holders.first != holders.last;
   }
 
+  boolean isUnused() {
+    return holders.first == null && firstSlot == null && barrierCount == 0;
+  }
+
   void addHolder(Node node) {
     highestHolderRank = Math.max(holders.first == null ? 0 : highestHolderRank, node.ticket.rank);
     holders.insertAfter(holders.last, node);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import lockstep.invariant.Invariants;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ public final class KeyScheduler {
     dequeueTicket(ticket);
     for (KeyQueue.Node node : ticket.nodes) {
       if (--node.queue.nodeCount == 0) {
+        Invariants.check(
+            node.queue.isUnused(),
+            "attempt %d of shard %d was the last of a queue that still has tickets",
+            ticket.getId(),
+            ticket.coordinator);
         queues.remove(node.queue.key);
       }
     }
@@ -119,6 +125,12 @@ public final class KeyScheduler {
     ticket.isBarrier = isBarrier;
     ticket.isQueued = true;
     for (KeyQueue.Node node : ticket.nodes) {
+      // Every wait is for a lower rank, which excludes deadlock.
+      Invariants.check(
+          rank > node.queue.highestHolderRank || !node.queue.isHeldAgainst(ticket),
+          "rank %d would wait for a holder of rank %d",
+          rank,
+          node.queue.highestHolderRank);
       node.queue.addWaiter(node);
     }
   }
@@ -155,6 +167,11 @@ public final class KeyScheduler {
   public void holdKeys(Ticket ticket) {
     for (KeyQueue.Node node : ticket.nodes) {
       KeyQueue queue = node.queue;
+      Invariants.check(
+          !queue.isHeldAgainst(ticket),
+          "attempt %d of shard %d is granted a key that it cannot share with its holders",
+          ticket.getId(),
+          ticket.coordinator);
       if (queue.removeWaiter(node)) {
         scheduleQueue(queue);
       }
@@ -162,6 +179,18 @@ public final class KeyScheduler {
     }
     ticket.isHolding = true;
     ticket.holdNumber = ++holdCount;
+  }
+
+  /** Makes {@code ticket} a holder of {@code footprint}, which an earlier term granted to it. */
+  public void adoptHolder(Ticket ticket, Footprint footprint, long rank) {
+    attachTicket(ticket, footprint);
+    ticket.rank = rank;
+    ticket.isQueued = true;
+    ticket.isHolding = true;
+    ticket.holdNumber = ++holdCount;
+    for (KeyQueue.Node node : ticket.nodes) {
+      node.queue.addHolder(node);
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
+import lockstep.shard.transaction.Execution;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
@@ -271,14 +272,13 @@ public sealed interface Command {
     }
   }
 
-  /** Commits a transaction at {@code position}, which each of {@code participants} has granted. */
+  /** Commits a transaction at {@code position}, which each of its participants has granted. */
   @Tag(60)
-  record Execute(
-      long attemptId, long position, RequestId request, List<Integer> participants, Outcome outcome)
+  record Execute(long attemptId, long position, RequestId request, Execution execution)
       implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.executeAttempt(attemptId, position, request, participants, outcome);
+      state.coordinator.executeAttempt(attemptId, position, request, execution);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import lockstep.invariant.Invariants;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.ChannelTable;
@@ -92,6 +93,11 @@ public final class ClaimTable {
   }
 
   private void registerClaim(Claim claim) {
+    Invariants.check(
+        findClaim(claim.getCoordinator(), claim.getId()) == null,
+        "attempt %d of shard %d already has a claim",
+        claim.getId(),
+        claim.getCoordinator());
     claims.addEntry(claim);
     heldPuts.addClaim(claim);
   }

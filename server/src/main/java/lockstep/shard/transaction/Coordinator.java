@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import lockstep.invariant.Invariants;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
@@ -99,40 +100,59 @@ public final class Coordinator {
     sessions.completeRequest(session, sequence, outcome.createResult(objects));
   }
 
-  /** The commit point of an attempt, which each of {@code participants} has granted. */
+  /** The commit point of an attempt, which each of its participants has granted. */
   public void executeAttempt(
-      long attemptId,
-      long position,
-      RequestId request,
-      List<Integer> participants,
-      Outcome outcome) {
-    Effects localEffects = selectEffects(outcome, shard);
+      long attemptId, long position, RequestId request, Execution execution) {
+    Invariants.check(
+        position > claims.getHighestPosition(),
+        "position %d does not follow position %d",
+        position,
+        claims.getHighestPosition());
+    Effects localEffects = execution.findEffects(shard);
     claims.recordPosition(position);
     applier.applyExecuted(localEffects, shard, attemptId, position);
-    Result result = outcome.createResult(objects);
+    Result result = execution.createResult(objects);
+
+    List<Execution.Part> parts = execution.parts();
     boolean isHeldHere = !localEffects.puts().isEmpty() && applier.hasHeldPuts(shard, attemptId);
-    boolean isWithheld = isHeldHere || outcome.effects().puts().size() > localEffects.puts().size();
+    boolean isWithheld = isHeldHere || hasRemotePuts(parts);
     List<LinkPosition> putPositions = isWithheld ? new ArrayList<>(1) : List.of();
     if (isHeldHere) {
       putPositions.add(new LinkPosition(shard, 0));
     }
-    for (int index = 0; index < participants.size(); index++) {
-      int participant = participants.get(index);
-      LinkCommand.Apply apply = createApply(attemptId, outcome, participant);
+    for (int index = 0; index < parts.size(); index++) {
+      int participant = parts.get(index).owner();
+      if (participant == shard) {
+        continue;
+      }
+      Effects effects = parts.get(index).effects();
+      LinkCommand.Apply apply =
+          new LinkCommand.Apply(
+              attemptId, effects, findBundle(effects, execution.validatorBundle()));
       links.sendCommand(
           participant,
           participant == request.origin()
               ? new LinkCommand.Complete(apply, position, isWithheld ? null : result)
               : new LinkCommand.Commit(apply, position));
-      if (!apply.effects().puts().isEmpty()) {
+      if (!effects.puts().isEmpty()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
+
     if (isWithheld) {
       withholdResult(new WithheldResult(attemptId, request, result, putPositions));
     } else if (request.origin() == shard) {
       completeRequest(request, result);
     }
+  }
+
+  private boolean hasRemotePuts(List<Execution.Part> parts) {
+    for (int index = 0; index < parts.size(); index++) {
+      if (parts.get(index).owner() != shard && !parts.get(index).effects().puts().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends the claims of an attempt, unless an earlier command of their link does. */
@@ -157,16 +177,6 @@ public final class Coordinator {
 
   private void completeRequest(RequestId request, Result result) {
     sessions.completeRequest(sessions.getSession(request.sessionId()), request.sequence(), result);
-  }
-
-  private Effects selectEffects(Outcome outcome, int owner) {
-    return outcome.effects().selectShard(owner, links.getShardCount());
-  }
-
-  private LinkCommand.Apply createApply(long attemptId, Outcome outcome, int participant) {
-    Effects effects = selectEffects(outcome, participant);
-    return new LinkCommand.Apply(
-        attemptId, effects, findBundle(effects, outcome.validatorBundle()));
   }
 
   private LinkCommand.@Nullable Bundle findBundle(Effects effects, @Nullable BundleId id) {

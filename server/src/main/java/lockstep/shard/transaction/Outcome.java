@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Outcome(
     Effects effects, byte @Nullable [] result, @Nullable BundleId validatorBundle) {
-  /** The local effects must have been applied to {@code objects}. */
+  /** The effects must have been applied to {@code objects}. */
   Result createResult(ObjectTable objects) {
-    if (result != null) {
-      return new Result.Returned(result);
-    }
+    return new Result.Returned(result != null ? result : readFirstValue(effects, objects));
+  }
+
+  static byte[] readFirstValue(Effects effects, ObjectTable objects) {
     ObjectWrite write = effects.writes().get(0);
     byte[] value = write.findValue();
-    return new Result.Returned(
-        value != null ? value : requireNonNull(objects.findObject(write.name())).value());
+    return value != null ? value : requireNonNull(objects.findObject(write.name())).value();
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.shard.transaction;
 
 import java.util.List;
+import lockstep.invariant.Invariants;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
@@ -11,6 +12,8 @@ import lockstep.shard.link.RequestId;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.session.PendingRequest;
+import lockstep.shard.session.Session;
 import lockstep.shard.session.SessionTable;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,14 @@ public final class Participant {
     claims.addClaim(claim, turnChannels);
     RequestId request = proposal.request();
     if (request != null) {
-      claim.bindRequest(sessions.getSession(request.sessionId()), request.sequence());
+      Session session = sessions.getSession(request.sessionId());
+      // Otherwise the request could take effect twice.
+      Invariants.check(
+          PendingRequest.DEFERRED.equals(session.findPendingRequest(request.sequence())),
+          "request %d of session %d is bound or has ended",
+          request.sequence(),
+          request.sessionId());
+      claim.bindRequest(session, request.sequence());
     }
   }
 

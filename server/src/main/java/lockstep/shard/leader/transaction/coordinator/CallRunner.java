@@ -157,7 +157,11 @@ public final class CallRunner {
     }
     RequestId request = new RequestId(term.shard, sessionId, sequence);
     executeTransaction(
-        new Command.Execute(term.takeAttemptId(), findPosition(0), request, List.of(), outcome),
+        new Command.Execute(
+            term.takeAttemptId(),
+            findPosition(0),
+            request,
+            Executions.createExecution(outcome, view, term.shard, List.of())),
         completed,
         view);
     return null;

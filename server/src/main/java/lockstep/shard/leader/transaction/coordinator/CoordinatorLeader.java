@@ -277,8 +277,7 @@ public final class CoordinatorLeader {
             attempt.getId(),
             runner.findPosition(attempt.findLowestPosition()),
             attempt.job.request(),
-            attempt.listParticipants(),
-            outcome),
+            Executions.createExecution(outcome, view, term.shard, attempt.parts)),
         completed,
         view);
     sequencer.recordExecution(attempt);

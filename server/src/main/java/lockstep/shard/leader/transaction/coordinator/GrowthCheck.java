@@ -36,7 +36,7 @@ final class GrowthCheck {
     for (int index : completed.acknowledgedDeliveries()) {
       growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
       allowanceBytes += BYTES_PER_ACKNOWLEDGEMENT;
-      int shard = term.shardMap.getOwner(view.getDeliveries().get(index).channel());
+      int shard = view.getChannelOwner(view.getDeliveries().get(index).channel());
       if (pressures.containsKey(shard)) {
         growthBytes -= LeaderMemory.BYTES_PER_VALUE + view.getDeliveryBytes(index);
         allowanceBytes += LeaderMemory.BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
@@ -45,7 +45,7 @@ final class GrowthCheck {
     ResourcePressure cause = null;
     int causeShard = 0;
     for (Evaluation.Put put : completed.puts()) {
-      int shard = term.shardMap.getOwner(put.channel());
+      int shard = view.getChannelOwner(put.channel());
       ResourcePressure pressure = pressures.get(shard);
       if (pressure != null) {
         growthBytes += LeaderMemory.BYTES_PER_VALUE + put.value().length;

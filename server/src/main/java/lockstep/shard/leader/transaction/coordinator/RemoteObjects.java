@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.invariant.Invariants;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -80,6 +81,7 @@ public final class RemoteObjects {
       entry = new Entry(owner, name);
       entries.put(name, entry);
     }
+    Invariants.check(entry.owner == owner, "a key in use has owners %d and %d", entry.owner, owner);
     if (entry.referenceCount++ == 0 && !recentSizes.isEmpty() && !account.getPool().isExhausted()) {
       reserveBytes(entry, recentSizes.removeInt(name));
     }
@@ -96,7 +98,10 @@ public final class RemoteObjects {
   }
 
   void releaseEntry(Entry entry) {
-    if (--entry.referenceCount == 0) {
+    entry.referenceCount--;
+    Invariants.checkOrder(
+        "a remote key's grantCount", entry.grantCount, "referenceCount", entry.referenceCount);
+    if (entry.referenceCount == 0) {
       entries.remove(entry.name);
       if (entry.reservedBytes > 0) {
         account.addBytes(-entry.reservedBytes);

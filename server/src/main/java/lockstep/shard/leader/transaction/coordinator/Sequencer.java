@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import lockstep.invariant.Invariants;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
@@ -195,6 +196,8 @@ public final class Sequencer {
   private void proposeRank(Attempt attempt, long bound) {
     long lowest = Math.max(attempt.getRank(), scheduler.findLowestRank(attempt));
     attempt.batch = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
+    Invariants.checkOrder(
+        "an attempt's rank", attempt.getRank(), "its next rank", attempt.batch.rank);
     scheduler.enqueueTicket(attempt, attempt.batch.rank, attempt.parts.isEmpty());
     advanceSuccessor(attempt);
     for (int index = 0; index < attempt.parts.size(); index++) {

@@ -263,13 +263,17 @@ final class TransactionView implements TransactionInput {
 
   /** Returns what the owner of {@code channel} has granted, or null if it is no participant. */
   private LinkMessage.@Nullable GrantedValues findValues(ObjectName channel) {
-    Attempt.Part part = attempt == null ? null : attempt.findPart(term.shardMap.getOwner(channel));
+    Attempt.Part part = attempt == null ? null : attempt.findPart(getChannelOwner(channel));
     return part == null ? null : part.values;
   }
 
   /** Returns the shard from which the run has read the available key {@code name}. */
   int getOwner(ObjectName name) {
     return term.isLocal(name) ? term.shard : requireNonNull(findRemoteEntry(name)).owner;
+  }
+
+  int getChannelOwner(ObjectName channel) {
+    return term.shardMap.getOwner(channel);
   }
 
   boolean isLocal(ObjectName name) {

@@ -148,9 +148,7 @@ public final class ParticipantLeader {
                 claim.getRank(),
                 claim.getFootprint(),
                 claim.findRequest(term.shard)));
-    scheduler.attachTicket(attempt, claim.getFootprint());
-    scheduler.enqueueTicket(attempt, claim.getRank(), false);
-    scheduler.holdKeys(attempt);
+    scheduler.adoptHolder(attempt, claim.getFootprint(), claim.getRank());
     return attempt;
   }
 
