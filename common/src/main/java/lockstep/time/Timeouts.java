@@ -20,6 +20,8 @@ public record Timeouts(
   public static final int SHARD_TICKS_PER_FAILURE_TIMEOUT = 5;
   public static final int CONTROL_TICKS_PER_FAILURE_TIMEOUT = 10;
 
+  private static final long MIN_RETRANSMISSION_NANOS = Duration.ofMillis(250).toNanos();
+
   public static final Timeouts DEFAULTS =
       new Timeouts(
           Duration.ofMinutes(3),
@@ -56,6 +58,16 @@ public record Timeouts(
   /** The interval at which a shard loop runs the timers of its replicas and leaders. */
   public long getShardTickNanos() {
     return getFailureNanos() / SHARD_TICKS_PER_FAILURE_TIMEOUT;
+  }
+
+  /** Time after which a shard's leader repeats an unanswered message to another shard. */
+  public long getRetransmissionNanos() {
+    return Math.max(MIN_RETRANSMISSION_NANOS, getShardTickNanos());
+  }
+
+  /** Time for which an acknowledgement between shards waits for a message that can carry it. */
+  public long getAcknowledgementDelayNanos() {
+    return 2 * MIN_RETRANSMISSION_NANOS / 5;
   }
 
   /** The interval at which the control loop runs its timers. */

@@ -18,8 +18,8 @@ import lockstep.shard.leader.channel.ChannelChanges;
 import lockstep.shard.leader.channel.ChannelOperations;
 import lockstep.shard.leader.channel.DelayTimer;
 import lockstep.shard.leader.channel.ProbeResponder;
-import lockstep.shard.leader.link.LinkRoundTrips;
 import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.object.ExpiryTimer;
 import lockstep.shard.leader.object.ReadResponder;
@@ -51,7 +51,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final Term term;
   private final KeySampler keySampler;
   private final LinkTransport transport;
-  private final LinkRoundTrips roundTrips;
+  private final Retransmitter retransmitter;
   private final SessionGateway gateway;
   private final SessionExpiry expiry;
   private final RankClock clock;
@@ -66,7 +66,6 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ExpiryTimer expiryTimer;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
-  private final Sequencer sequencer;
   private final CoordinatorLeader coordinator;
   private final OriginLeader origin;
   private final ParticipantLeader participant;
@@ -77,12 +76,12 @@ public final class LeaderDispatcher implements ShardLeader {
   public LeaderDispatcher(
       ShardState state, LeaderContext context, ShardOptions options, Evaluator evaluator) {
     this.state = state;
-    term = new Term(state, context);
+    term = new Term(state, context, options.timeouts());
     keySampler = new KeySampler(context::nanoTime);
     transport = new LinkTransport(term, state.links);
-    roundTrips = new LinkRoundTrips(term);
+
     gateway = new SessionGateway(term, state.sessions, state.channels);
-    expiry = new SessionExpiry(term, state.channels, options, gateway);
+    expiry = new SessionExpiry(term, state.channels, gateway);
 
     clock = new RankClock(state.shard, state.claims.getHighestPosition(), context.nanoTime());
     KeyScheduler scheduler = new KeyScheduler(term::scheduleTask);
@@ -119,9 +118,8 @@ public final class LeaderDispatcher implements ShardLeader {
             channelChanges);
 
     remoteObjects = new RemoteObjects(transport, term.memory.grantedValues);
-    withheldResults =
-        new WithheldResults(term, state.heldPuts, state.coordinator, roundTrips, gateway);
-    sequencer = new Sequencer(term, transport, roundTrips, clock, scheduler, remoteObjects);
+    withheldResults = new WithheldResults(term, state.heldPuts, state.coordinator, gateway);
+    Sequencer sequencer = new Sequencer(term, transport, clock, scheduler, remoteObjects);
     CallRunner runner =
         new CallRunner(
             term,
@@ -137,8 +135,7 @@ public final class LeaderDispatcher implements ShardLeader {
         new CoordinatorLeader(
             term, scheduler, grantedKeys, selector, bundles, withheldResults, sequencer, runner);
     origin =
-        new OriginLeader(
-            term, roundTrips, gateway, selector, probeResponder, bundles, runner, coordinator);
+        new OriginLeader(term, gateway, selector, probeResponder, bundles, runner, coordinator);
     ClaimReader claimReader = new ClaimReader(term, state.objects, state.channels, state.claims);
     participant =
         new ParticipantLeader(
@@ -147,7 +144,6 @@ public final class LeaderDispatcher implements ShardLeader {
             state.heldPuts,
             state.participant,
             transport,
-            roundTrips,
             gateway,
             clock,
             scheduler,
@@ -157,6 +153,9 @@ public final class LeaderDispatcher implements ShardLeader {
             bundles,
             origin,
             claimReader);
+    retransmitter =
+        new Retransmitter(
+            term, List.of(transport, participant, sequencer, withheldResults, origin));
     OperationChecks checks = new OperationChecks(term, state.watches, state.channels);
     admission =
         new RequestAdmission(
@@ -258,9 +257,9 @@ public final class LeaderDispatcher implements ShardLeader {
       coordinator.abortAttempts(source);
       transport.restartLink(source, restart.epoch());
     } else if (message instanceof LinkMessage.Ping ping) {
-      roundTrips.handlePing(source, ping);
+      retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {
-      roundTrips.handlePong(source, pong);
+      retransmitter.handlePong(source, pong);
     } else if (message instanceof LinkMessage.FetchBundle fetch) {
       bundles.handleFetch(source, fetch.id());
     } else {
@@ -274,10 +273,8 @@ public final class LeaderDispatcher implements ShardLeader {
     if (shard != state.shard) {
       transport.handleReset(shard);
       selector.handleReset(shard);
-      participant.handleReset(shard);
-      sequencer.handleReset(shard);
-      withheldResults.handleReset(shard);
-      origin.handleReset(shard);
+      origin.expediteProbes();
+      retransmitter.handleReset(shard);
     }
     term.finishInput();
   }
@@ -285,6 +282,7 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public void handleTick() {
     startTerm();
+    term.timers.runDueTimers();
     expiry.handleTick();
     delayTimer.handleTick();
     expiryTimer.handleTick();
@@ -292,13 +290,13 @@ public final class LeaderDispatcher implements ShardLeader {
     admission.handleTick();
     watches.handleTick();
     reads.handleTick();
-    bundles.handleTick();
+
     transport.handleTick();
     remoteObjects.forgetAcknowledgedWrites();
     selector.handleTick();
-    participant.handleTick();
+
     coordinator.handleTick();
-    withheldResults.handleTick();
+    retransmitter.handleTick();
     origin.handleTick();
     grantedKeys.handleTick();
     probeResponder.handleTick();

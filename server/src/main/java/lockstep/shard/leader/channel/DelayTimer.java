@@ -18,7 +18,7 @@ public final class DelayTimer {
   private static final long MAX_STEP_MILLIS = 1000;
 
   /** The same while values are buffered, so that a failover does not reset their age. */
-  private static final long BACKLOG_STEP_MILLIS = 10_000;
+  private static final long BACKLOG_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Term term;
   private final ChannelTable channelTable;
@@ -31,7 +31,6 @@ public final class DelayTimer {
   /** The last value id that {@link #arrivalTimes} covers. */
   private long lastArrivalId;
 
-  private long lastBacklogCheckMillis;
   private boolean isReadingScheduled;
 
   public DelayTimer(Term term, ChannelTable channelTable, ShardOptions options) {
@@ -42,8 +41,14 @@ public final class DelayTimer {
     arrivalTimes = channelTable.arrivalTimes;
     lastArrivalId = arrivalTimes.isEmpty() ? 0 : channelTable.getLastId();
     startMillis = Math.max(schedule.getClockMillis(), arrivalTimes.getLastStartMillis());
-    lastBacklogCheckMillis = startMillis;
     startNanos = term.context.nanoTime();
+    term.timers.schedulePeriodically(
+        BACKLOG_STEP_NANOS,
+        () -> {
+          if (channelTable.hasBacklog()) {
+            advanceClock();
+          }
+        });
   }
 
   /** Logs the current time. Call it before a command that starts a delay. */
@@ -85,12 +90,7 @@ public final class DelayTimer {
     if (schedule.needsReading()) {
       scheduleReading();
     }
-    if (getNowMillis() - lastBacklogCheckMillis >= BACKLOG_STEP_MILLIS) {
-      lastBacklogCheckMillis = getNowMillis();
-      if (channelTable.hasBacklog()) {
-        advanceClock();
-      }
-    }
+
     if (schedule.hasRunningDelay()) {
       keepClockRunning(schedule.getNextDueMillis());
     }

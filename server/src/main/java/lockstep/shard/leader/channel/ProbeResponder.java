@@ -1,6 +1,5 @@
 package lockstep.shard.leader.channel;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.protocol.ObjectName;
@@ -19,10 +18,11 @@ public final class ProbeResponder {
   /** Beyond this count a probe is not remembered, and relies on its repetition. */
   private static final int MAX_WAITING_PROBES = 65_536;
 
-  /** A probe is forgotten if it is not repeated for this long, and for as many ticks. */
-  private static final long EXPIRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private static final int EXPIRY_TICK_COUNT = 4;
+  /**
+   * A probe is forgotten if it is not repeated for this many retransmission intervals, and for as
+   * many ticks, which excludes a pause of this process.
+   */
+  private static final int EXPIRY_INTERVAL_COUNT = 4;
 
   /** The origin on this shard, which gets a call where another shard gets a message. */
   public interface LocalOrigin {
@@ -132,8 +132,9 @@ public final class ProbeResponder {
 
   /** Forgets the probes that are no longer repeated. */
   public void handleTick() {
-    if (++tickCount >= EXPIRY_TICK_COUNT
-        && term.context.nanoTime() - lastExpiryNanos >= EXPIRY_INTERVAL_NANOS) {
+    if (++tickCount >= EXPIRY_INTERVAL_COUNT
+        && term.context.nanoTime() - lastExpiryNanos
+            >= EXPIRY_INTERVAL_COUNT * term.timeouts.getRetransmissionNanos()) {
       tickCount = 0;
       lastExpiryNanos = term.context.nanoTime();
       waitingCount = 0;

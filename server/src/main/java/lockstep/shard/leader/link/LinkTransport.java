@@ -23,15 +23,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A forced recovery restarts every link of a shard. One with nothing to replay stays inactive
  * until either side needs it, or a slow sweep reaches it.
  */
-public final class LinkTransport implements LinkTable.Listener {
+public final class LinkTransport implements LinkTable.Listener, Retransmitter.Sender {
   /** Outbox size at which new attempts for the link are parked. */
   static final int MAX_OUTBOX_COMMANDS = 32_768;
 
   static final long MAX_OUTBOX_BYTES = 64 << 20;
 
   private static final int MAX_UNREPORTED_COMMANDS = 256;
-  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long RETRANSMIT_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
   private static final long NO_GAP = -1;
 
   /** The interval at which the sweeps of all shards together activate links. */
@@ -61,6 +60,7 @@ public final class LinkTransport implements LinkTable.Listener {
 
   private final Term term;
   private final LinkTable linkTable;
+  private final long acknowledgementDelayNanos;
   private final @Nullable Peer[] peers;
   private final IntArrayList unsweptShards = new IntArrayList();
   private long lastSweepNanos;
@@ -68,6 +68,7 @@ public final class LinkTransport implements LinkTable.Listener {
   public LinkTransport(Term term, LinkTable linkTable) {
     this.term = term;
     this.linkTable = linkTable;
+    acknowledgementDelayNanos = term.timeouts.getAcknowledgementDelayNanos();
     peers = new Peer[term.shardMap.shardCount()];
   }
 
@@ -172,7 +173,7 @@ public final class LinkTransport implements LinkTable.Listener {
       sendAcknowledgement(source);
     } else if (sequence > receivedCount
         && (peer.gapCount != receivedCount
-            || nowNanos - peer.gapNanos > ACKNOWLEDGEMENT_DELAY_NANOS)) {
+            || nowNanos - peer.gapNanos > acknowledgementDelayNanos)) {
       peer.gapCount = receivedCount;
       peer.gapNanos = nowNanos;
       term.context.sendToShard(source, new LinkMessage.Resend(reportReceivedCount(source)));
@@ -205,11 +206,22 @@ public final class LinkTransport implements LinkTable.Listener {
     activateLink(shard);
   }
 
+  /** The new leader of {@code shard} does not know of the gap that was reported. */
   public void handleReset(int shard) {
     Peer peer = peers[shard];
     if (peer != null) {
       peer.gapCount = NO_GAP;
-      repeatLastCommand(peer);
+    }
+  }
+
+  @Override
+  public void retransmitMessages(Retransmitter.LossDetector detector) {
+    for (Peer peer : peers) {
+      if (peer != null
+          && peer.acknowledgedCount < peer.link.getSentCount()
+          && detector.isLost(peer.link.getShard(), peer.lastProgressNanos)) {
+        repeatLastCommand(peer);
+      }
     }
   }
 
@@ -227,12 +239,10 @@ public final class LinkTransport implements LinkTable.Listener {
       }
       Link link = peer.link;
       if (peer.reportedCount < link.getReceivedCount()
-          && nowNanos - peer.firstUnreportedNanos >= ACKNOWLEDGEMENT_DELAY_NANOS) {
+          && nowNanos - peer.firstUnreportedNanos >= acknowledgementDelayNanos) {
         sendAcknowledgement(link.getShard());
       }
-      if (nowNanos - peer.lastProgressNanos >= RETRANSMIT_TIMEOUT_NANOS) {
-        repeatLastCommand(peer);
-      }
+
       if (peer.acknowledgedCount > link.getFirstOutboxSequence()) {
         trimPositions.add(new LinkPosition(link.getShard(), peer.acknowledgedCount));
       }

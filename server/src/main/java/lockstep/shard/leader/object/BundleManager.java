@@ -2,6 +2,8 @@ package lockstep.shard.leader.object;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.state.Command;
+import lockstep.time.TimerQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Installs, loads, fetches and evicts the bundles of a shard. */
@@ -33,33 +36,29 @@ public final class BundleManager {
   /** The bound on unreferenced bundles under resource pressure. */
   private static final long PRESSURE_UNREFERENCED_BYTES = 1 << 20;
 
-  private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(250).toNanos();
-
-  private static final class Usage {
-    long lastUseNanos;
-
-    Usage(long lastUseNanos) {
-      this.lastUseNanos = lastUseNanos;
-    }
-  }
-
-  private record Fetch(long startNanos, List<Runnable> waiters) {}
+  private record Fetch(TimerQueue.Timer timeout, List<Runnable> waiters) {}
 
   private final Term term;
   private final BundleStore bundleStore;
   private final Evaluator evaluator;
 
-  private final Map<BundleId, Usage> usages = new HashMap<>();
+  private final Object2LongMap<BundleId> lastUseNanos = new Object2LongOpenHashMap<>();
   private final Map<BundleId, List<Runnable>> loadWaiters = new HashMap<>();
   private final Map<BundleId, Fetch> fetches = new HashMap<>();
-  private long lastSweepNanos;
 
   public BundleManager(Term term, BundleStore bundleStore, Evaluator evaluator) {
     this.term = term;
     this.bundleStore = bundleStore;
     this.evaluator = evaluator;
 
-    lastSweepNanos = term.context.nanoTime();
+    term.timers.schedulePeriodically(SWEEP_INTERVAL_NANOS, () -> evictBundles(0, 0));
+    term.timers.schedulePeriodically(
+        SHORT_IDLE_NANOS,
+        () -> {
+          if (isMemoryLow()) {
+            evictBundles(0, 0);
+          }
+        });
   }
 
   public boolean isInstalled(BundleId id) {
@@ -77,16 +76,17 @@ public final class BundleManager {
 
   /** Postpones the eviction of a bundle, and returns whether it is installed. */
   public boolean markUsed(BundleId id) {
-    Usage usage = usages.get(id);
-    if (usage == null && bundleStore.findContent(id) == null) {
-      return false;
+    boolean isInstalled = isInstalled(id);
+    if (isInstalled) {
+      lastUseNanos.put(id, term.context.nanoTime());
     }
-    (usage == null ? getUsage(id) : usage).lastUseNanos = term.context.nanoTime();
-    return true;
+    return isInstalled;
   }
 
-  private Usage getUsage(BundleId id) {
-    return usages.computeIfAbsent(id, unused -> new Usage(term.context.nanoTime()));
+  /** A bundle that this term has not used counts as used when it is first examined. */
+  private long measureIdleNanos(BundleId id) {
+    long nowNanos = term.context.nanoTime();
+    return nowNanos - lastUseNanos.computeIfAbsent(id, unused -> nowNanos);
   }
 
   /** Returns false for a large, new bundle while the shard may not grow. */
@@ -120,7 +120,8 @@ public final class BundleManager {
   public void fetchBundle(BundleId id, int shard, Runnable onEnded) {
     Fetch fetch = fetches.get(id);
     if (fetch == null) {
-      fetch = new Fetch(term.context.nanoTime(), new ArrayList<>());
+      fetch = new Fetch(term.timers.createTimer(() -> endFetch(id)), new ArrayList<>());
+      fetch.timeout().schedule(term.timeouts.getRetransmissionNanos());
       fetches.put(id, fetch);
       term.context.sendToShard(shard, new LinkMessage.FetchBundle(id));
     }
@@ -142,22 +143,8 @@ public final class BundleManager {
   private void endFetch(BundleId id) {
     Fetch fetch = fetches.remove(id);
     if (fetch != null) {
+      fetch.timeout().cancel();
       fetch.waiters().forEach(Runnable::run);
-    }
-  }
-
-  public void handleTick() {
-    long nowNanos = term.context.nanoTime();
-    if (!fetches.isEmpty()) {
-      for (Map.Entry<BundleId, Fetch> fetch : List.copyOf(fetches.entrySet())) {
-        if (nowNanos - fetch.getValue().startNanos() > FETCH_TIMEOUT_NANOS) {
-          endFetch(fetch.getKey());
-        }
-      }
-    }
-    if (nowNanos - lastSweepNanos > (isMemoryLow() ? SHORT_IDLE_NANOS : SWEEP_INTERVAL_NANOS)) {
-      lastSweepNanos = nowNanos;
-      evictBundles(0, 0);
     }
   }
 
@@ -171,11 +158,10 @@ public final class BundleManager {
 
   /** Evicts the idle bundles, and enough others to leave room for the given additions. */
   private void evictBundles(int addedCount, long addedBytes) {
-    long nowNanos = term.context.nanoTime();
     List<BundleId> recentFirst =
         bundleStore.getIds().stream()
             .filter(id -> !bundleStore.isReferenced(id) && !loadWaiters.containsKey(id))
-            .sorted(Comparator.comparingLong(id -> nowNanos - getUsage(id).lastUseNanos))
+            .sorted(Comparator.comparingLong(this::measureIdleNanos))
             .toList();
     long maxBytes = isUnderPressure() ? PRESSURE_UNREFERENCED_BYTES : MAX_UNREFERENCED_BYTES;
     long idleNanos = isMemoryLow() ? SHORT_IDLE_NANOS : IDLE_TIMEOUT.toNanos();
@@ -186,9 +172,9 @@ public final class BundleManager {
       byteCount += bundleStore.getContent(id).length;
       if (count > MAX_UNREFERENCED_BUNDLES
           || byteCount > maxBytes
-          || nowNanos - getUsage(id).lastUseNanos > idleNanos) {
+          || measureIdleNanos(id) > idleNanos) {
         term.appendCommand(new Command.EvictBundle(id));
-        usages.remove(id);
+        lastUseNanos.removeLong(id);
       }
     }
   }

@@ -29,7 +29,7 @@ public final class CoordinatorSelector {
   private final KeyLoadTracker loads;
   private final BusyKeyTable table;
   private final IntPredicate isReachable;
-  private final long startNanos;
+
   private boolean isAwaitingTable;
 
   public CoordinatorSelector(Term term, ClaimTable claimTable, RankClock clock) {
@@ -38,7 +38,7 @@ public final class CoordinatorSelector {
     loads = new KeyLoadTracker(term.shard, term.shardMap.shardCount(), term.context.nanoTime());
     table = new BusyKeyTable(term.context.nanoTime());
     isReachable = term.context::isShardReachable;
-    startNanos = term.context.nanoTime();
+    term.timers.createTimer(() -> isAwaitingTable = false).schedule(TABLE_TIMEOUT_NANOS);
     isAwaitingTable = claimTable.getHighestPosition() > 0 && term.shardMap.shardCount() > 1;
   }
 
@@ -129,7 +129,7 @@ public final class CoordinatorSelector {
 
   public void handleTick() {
     long nowNanos = term.context.nanoTime();
-    isAwaitingTable &= nowNanos - startNanos < TABLE_TIMEOUT_NANOS;
+
     table.removeExpired(nowNanos);
     List<BusyKey> keys =
         loads.update(

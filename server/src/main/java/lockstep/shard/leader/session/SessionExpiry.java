@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import lockstep.shard.ShardOptions;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Taker;
 import lockstep.shard.leader.term.Term;
@@ -70,21 +69,19 @@ public final class SessionExpiry {
   private long lastCommitIndex;
   private long lastProgressNanos;
 
-  public SessionExpiry(
-      Term term, ChannelTable channelTable, ShardOptions options, SessionGateway gateway) {
+  public SessionExpiry(Term term, ChannelTable channelTable, SessionGateway gateway) {
     this.term = term;
     this.channelTable = channelTable;
     this.gateway = gateway;
 
-    long tickNanos = options.timeouts().getShardTickNanos();
+    long tickNanos = term.timeouts.getShardTickNanos();
     maxTickGapNanos = tickNanos + MAX_TICK_DELAY_NANOS;
     // A pause between two ticks goes unnoticed, and delays the heartbeats.
     takerTimeoutNanos =
-        Math.max(options.timeouts().takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
-    sessionTimeoutNanos =
-        Math.max(options.timeouts().sessionTimeout().toNanos(), takerTimeoutNanos);
-    reconnectTimeoutNanos = options.timeouts().reconnectTimeout().toNanos();
-    failureTimeoutNanos = options.timeouts().failureTimeout().toNanos();
+        Math.max(term.timeouts.takerTimeout().toNanos(), MIN_TIMEOUT_NANOS + tickNanos);
+    sessionTimeoutNanos = Math.max(term.timeouts.sessionTimeout().toNanos(), takerTimeoutNanos);
+    reconnectTimeoutNanos = term.timeouts.reconnectTimeout().toNanos();
+    failureTimeoutNanos = term.timeouts.failureTimeout().toNanos();
     reroutingTimeoutNanos = REROUTING_TIMEOUT_COUNT * failureTimeoutNanos;
     sessionStepNanos = Math.max(takerTimeoutNanos, sessionTimeoutNanos / SESSION_STEP_DIVISOR);
     nowNanos = term.context.nanoTime();

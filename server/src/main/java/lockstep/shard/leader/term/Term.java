@@ -16,6 +16,8 @@ import lockstep.shard.link.RoutedFootprint;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
+import lockstep.time.Timeouts;
+import lockstep.time.TimerQueue;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ public final class Term {
   public final ShardMap shardMap;
   public final LeaderContext context;
   public final LeaderMemory memory;
+  public final Timeouts timeouts;
+
+  /** They run at the start of a tick, and end with the term. */
+  public final TimerQueue timers;
 
   private final ShardState state;
   private final WireWriter entry = new WireWriter();
@@ -43,9 +49,11 @@ public final class Term {
   private boolean isStopped;
   private long attemptCount;
 
-  public Term(ShardState state, LeaderContext context) {
+  public Term(ShardState state, LeaderContext context, Timeouts timeouts) {
     this.state = state;
     this.context = context;
+    this.timeouts = timeouts;
+    timers = new TimerQueue(context::nanoTime);
     shard = state.shard;
     shardMap = new ShardMap(state.shardCount);
     memory =

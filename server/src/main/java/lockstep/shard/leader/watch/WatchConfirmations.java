@@ -39,14 +39,13 @@ final class WatchConfirmations {
   private final Map<WatchPosition, LongSet> sessionIdsByDeletion = new HashMap<>();
 
   private boolean hasNewConfirmation;
-  private long lastReleaseNanos;
 
   WatchConfirmations(Term term, SessionTable sessionTable, WatchTable watchTable) {
     this.term = term;
     this.sessionTable = sessionTable;
     this.watchTable = watchTable;
 
-    lastReleaseNanos = term.context.nanoTime();
+    term.timers.schedulePeriodically(RELEASE_INTERVAL_NANOS, this::releaseEvents);
   }
 
   void recordDeletion(WatchTable.Event event, LongSet sessionIds) {
@@ -77,13 +76,11 @@ final class WatchConfirmations {
     return versionsByName.getOrDefault(name, Long2LongMaps.EMPTY_MAP).get(sessionId);
   }
 
-  void handleTick() {
-    if ((!hasNewConfirmation && sessionIdsByDeletion.isEmpty())
-        || term.context.nanoTime() - lastReleaseNanos < RELEASE_INTERVAL_NANOS) {
+  private void releaseEvents() {
+    if (!hasNewConfirmation && sessionIdsByDeletion.isEmpty()) {
       return;
     }
     hasNewConfirmation = false;
-    lastReleaseNanos = term.context.nanoTime();
 
     Set<ObjectName> bufferedNames = new HashSet<>();
     Set<WatchPosition> unconfirmedDeletions = new HashSet<>();

@@ -183,7 +183,7 @@ public final class WatchStreams implements WatchTable.Listener {
         waiter.action.run();
       }
     }
-    confirmations.handleTick();
+
     term.scheduleHistoryTrim();
   }
 

@@ -90,7 +90,6 @@ final class Attempt extends Ticket {
 
   boolean hasEnded;
   long proposalNanos;
-  long lastCheckNanos;
 
   Attempt(
       int shard,
@@ -156,7 +155,11 @@ final class Attempt extends Ticket {
   }
 
   long countReservedBytes() {
-    return parts.stream().mapToLong(Part::countReservedBytes).sum();
+    long byteCount = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      byteCount += parts.get(index).countReservedBytes();
+    }
+    return byteCount;
   }
 
   /** Returns whether every participant has granted, but some have sent only sizes. */

@@ -427,20 +427,27 @@ public final class CoordinatorLeader {
     if (slowCallCounts.size() > MAX_SLOW_BUNDLES) {
       slowCallCounts.clear();
     }
-    sequencer.handleTick(this::abortIfStalled);
+    sequencer.measureLongestWait();
+    if (sequencer.hasAttempts() && term.hasOutage()) {
+      for (Attempt attempt : sequencer.copyAttempts()) {
+        if (isStalled(attempt)) {
+          abortAttempt(attempt, null);
+        }
+      }
+    }
   }
 
-  private boolean abortIfStalled(Attempt attempt) {
-    boolean isStalled =
-        attempt.parts.stream()
-                .anyMatch(part -> part.values == null && !term.context.isShardReachable(part.shard))
-            || ((attempt.footprint.countNames() > 1
-                    || !attempt.parts.isEmpty()
-                    || !attempt.job.canQueueOnStuckKey())
-                && grantedKeys.hasStuckKey(attempt.localPart));
-    if (isStalled) {
-      abortAttempt(attempt, null);
+  /** Returns whether {@code attempt} is old, and waits for an unreachable shard. */
+  private boolean isStalled(Attempt attempt) {
+    if (term.context.nanoTime() - attempt.proposalNanos < term.timeouts.getRetransmissionNanos()) {
+      return false;
     }
-    return isStalled;
+    boolean canQueueOnStuckKey =
+        attempt.job.canQueueOnStuckKey()
+            && attempt.footprint.countNames() <= 1
+            && attempt.parts.isEmpty();
+    return attempt.parts.stream()
+            .anyMatch(part -> part.values == null && !term.context.isShardReachable(part.shard))
+        || (!canQueueOnStuckKey && grantedKeys.hasStuckKey(attempt.localPart));
   }
 }

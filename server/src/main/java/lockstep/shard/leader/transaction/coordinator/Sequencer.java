@@ -1,17 +1,14 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
-import lockstep.shard.leader.link.LinkRoundTrips;
 import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.Proposal;
@@ -22,7 +19,7 @@ import lockstep.shard.ordering.RankClock;
 import org.jspecify.annotations.Nullable;
 
 /** Agrees on the rank of each attempt with its participants, and collects their grants. */
-public final class Sequencer {
+public final class Sequencer implements Retransmitter.Sender {
   /** Attempts with one participant at which further transactions for it are parked. */
   private static final int MAX_ATTEMPTS_PER_LINK = 16_384;
 
@@ -35,13 +32,12 @@ public final class Sequencer {
   private static final long BYTES_PER_REPEAT_INTERVAL = 512 << 10;
 
   private static final long ATTEMPT_OVERHEAD_BYTES = 1024;
-  private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Comparator<Attempt> ID_ORDER = Comparator.comparingLong(Attempt::getId);
 
   private final Term term;
   private final LinkTransport transport;
-  private final LinkRoundTrips roundTrips;
+
   private final RankClock clock;
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
@@ -55,13 +51,12 @@ public final class Sequencer {
   public Sequencer(
       Term term,
       LinkTransport transport,
-      LinkRoundTrips roundTrips,
       RankClock clock,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects) {
     this.term = term;
     this.transport = transport;
-    this.roundTrips = roundTrips;
+
     this.clock = clock;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
@@ -228,7 +223,7 @@ public final class Sequencer {
   private void sendProposals(Attempt attempt) {
     attempt.step++;
     attempt.proposalNanos = term.context.nanoTime();
-    attempt.lastCheckNanos = attempt.proposalNanos;
+
     for (int index = 0; index < attempt.parts.size(); index++) {
       Attempt.Part part = attempt.parts.get(index);
       if (part.values == null) {
@@ -329,60 +324,32 @@ public final class Sequencer {
     return true;
   }
 
-  /** Repeats the proposals that {@code shard} has not granted. */
-  public void handleReset(int shard) {
-    if (attemptCountsByShard[shard] > 0) {
-      for (Attempt attempt : copyAttempts()) {
-        Attempt.Part part = attempt.findPart(shard);
-        if (part != null && part.values == null) {
+  @Override
+  public void retransmitMessages(Retransmitter.LossDetector detector) {
+    long intervalNanos = term.timeouts.getRetransmissionNanos();
+    for (Attempt attempt : copyAttempts()) {
+      for (Attempt.Part part : attempt.parts) {
+        if (part.values == null
+            && detector.isLost(
+                part.shard,
+                part.sentNanos
+                    + intervalNanos * (attempt.countReservedBytes() / BYTES_PER_REPEAT_INTERVAL))) {
           sendProposal(attempt, part);
         }
       }
     }
   }
 
-  /** Repeats the proposals of old attempts, unless {@code abortIfStalled} returns true. */
-  void handleTick(Predicate<Attempt> abortIfStalled) {
-    long nowNanos = term.context.nanoTime();
+  void measureLongestWait() {
     waitNanos = 0;
-    List<Attempt> dueAttempts = new ArrayList<>();
     for (Attempt attempt : attempts.copyEntries()) {
       if (!attempt.parts.isEmpty()) {
-        waitNanos = Math.max(waitNanos, nowNanos - attempt.proposalNanos);
-      }
-      if (nowNanos - attempt.lastCheckNanos >= REPEAT_INTERVAL_NANOS
-          || (nowNanos - attempt.proposalNanos >= REPEAT_INTERVAL_NANOS
-              && hasDueProposal(attempt))) {
-        dueAttempts.add(attempt);
-      }
-    }
-    dueAttempts.sort(ID_ORDER);
-    for (Attempt attempt : dueAttempts) {
-      if (!abortIfStalled.test(attempt)) {
-        attempt.lastCheckNanos = nowNanos;
-        for (Attempt.Part part : attempt.parts) {
-          if (isProposalDue(attempt, part)) {
-            sendProposal(attempt, part);
-          }
-        }
+        waitNanos = Math.max(waitNanos, term.context.nanoTime() - attempt.proposalNanos);
       }
     }
   }
 
-  private boolean hasDueProposal(Attempt attempt) {
-    for (Attempt.Part part : attempt.parts) {
-      if (isProposalDue(attempt, part)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isProposalDue(Attempt attempt, Attempt.Part part) {
-    long intervalCount = (term.context.nanoTime() - part.sentNanos) / REPEAT_INTERVAL_NANOS;
-    return part.values == null
-        && intervalCount > 0
-        && roundTrips.confirmRoundTrip(part.shard, part.sentNanos)
-        && intervalCount > attempt.countReservedBytes() / BYTES_PER_REPEAT_INTERVAL;
+  boolean hasAttempts() {
+    return attempts.getSize() > 0;
   }
 }

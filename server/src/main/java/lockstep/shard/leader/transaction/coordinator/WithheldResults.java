@@ -1,12 +1,11 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import lockstep.shard.LinkMessage;
-import lockstep.shard.leader.link.LinkRoundTrips;
+import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.LinkPosition;
@@ -15,48 +14,32 @@ import lockstep.shard.transaction.Coordinator;
 import lockstep.shard.transaction.HeldPuts;
 
 /** Reveals the result of a transaction once all its puts are in their channels. */
-public final class WithheldResults implements HeldPuts.Listener {
-  private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+public final class WithheldResults implements HeldPuts.Listener, Retransmitter.Sender {
 
-  private static final class Waiter {
-    final Coordinator.WithheldResult withheld;
-
-    /** The puts that are not known to be appended. */
-    final List<LinkPosition> positions;
-
-    final boolean isHeldHere;
-    long lastCheckNanos;
-    long lastQueryNanos;
-
-    Waiter(Coordinator.WithheldResult withheld, int shard, long nowNanos) {
-      isHeldHere = withheld.putPositions().contains(new LinkPosition(shard, 0));
-      this.withheld = withheld;
-      positions = new ArrayList<>(withheld.putPositions());
-      lastCheckNanos = nowNanos;
-      lastQueryNanos = nowNanos;
-    }
-  }
+  /**
+   * A withheld result.
+   *
+   * @param queryNanos for each shard on which the puts may not be appended, when it was last asked
+   */
+  private record Waiter(Coordinator.WithheldResult withheld, Int2LongMap queryNanos) {}
 
   private final Term term;
   private final HeldPuts heldPuts;
   private final Coordinator coordinatorState;
-  private final LinkRoundTrips roundTrips;
+
   private final SessionGateway gateway;
   private final int shard;
 
-  /** By attempt id, ordered by the time of the last check. */
+  /** By attempt id. */
   private final Long2ObjectLinkedOpenHashMap<Waiter> waiters = new Long2ObjectLinkedOpenHashMap<>();
 
   public WithheldResults(
-      Term term,
-      HeldPuts heldPuts,
-      Coordinator coordinatorState,
-      LinkRoundTrips roundTrips,
-      SessionGateway gateway) {
+      Term term, HeldPuts heldPuts, Coordinator coordinatorState, SessionGateway gateway) {
+
     this.term = term;
     this.heldPuts = heldPuts;
     this.coordinatorState = coordinatorState;
-    this.roundTrips = roundTrips;
+
     this.gateway = gateway;
     shard = term.shard;
   }
@@ -64,7 +47,7 @@ public final class WithheldResults implements HeldPuts.Listener {
   public void start() {
     for (Coordinator.WithheldResult withheld : List.copyOf(coordinatorState.getWithheldResults())) {
       trackAttempt(withheld.attemptId());
-      sendQueries(waiters.get(withheld.attemptId()), unused -> true);
+      sendQueries(waiters.get(withheld.attemptId()), (target, sentNanos) -> true);
       if (!heldPuts.hasPuts(shard, withheld.attemptId())) {
         handleAppended(shard, withheld.attemptId());
       }
@@ -75,7 +58,11 @@ public final class WithheldResults implements HeldPuts.Listener {
   void trackAttempt(long attemptId) {
     Coordinator.WithheldResult withheld = coordinatorState.findWithheldResult(attemptId);
     if (withheld != null) {
-      waiters.put(attemptId, new Waiter(withheld, shard, term.context.nanoTime()));
+      Int2LongMap queryNanos = new Int2LongArrayMap(withheld.putPositions().size());
+      for (LinkPosition position : withheld.putPositions()) {
+        queryNanos.put(position.shard(), term.context.nanoTime());
+      }
+      waiters.put(attemptId, new Waiter(withheld, queryNanos));
     }
   }
 
@@ -100,53 +87,34 @@ public final class WithheldResults implements HeldPuts.Listener {
     if (waiter == null) {
       return;
     }
-    waiter.positions.removeIf(position -> position.shard() == source);
-    if (!waiter.positions.isEmpty()) {
+    waiter.queryNanos.remove(source);
+    if (!waiter.queryNanos.isEmpty()) {
       return;
     }
     waiters.remove(attemptId);
     if (coordinatorState.findWithheldResult(attemptId) != null) {
       // Another shard appends only what has committed here, and reports only its own commits.
+      boolean wasHeldHere = waiter.withheld.putPositions().contains(new LinkPosition(shard, 0));
       gateway.appendCompletion(
-          new Command.Reveal(attemptId), waiter.isHeldHere ? null : waiter.withheld.request());
+          new Command.Reveal(attemptId), wasHeldHere ? null : waiter.withheld.request());
     }
   }
 
-  public void handleReset(int otherShard) {
-    waiters.values().forEach(waiter -> sendQueries(waiter, target -> target == otherShard));
+  @Override
+  public void retransmitMessages(Retransmitter.LossDetector detector) {
+    waiters.keySet().removeIf(attemptId -> coordinatorState.findWithheldResult(attemptId) == null);
+    waiters.values().forEach(waiter -> sendQueries(waiter, detector));
   }
 
-  public void handleTick() {
-    long nowNanos = term.context.nanoTime();
-    while (!waiters.isEmpty()
-        && nowNanos - waiters.get(waiters.firstLongKey()).lastCheckNanos >= QUERY_INTERVAL_NANOS) {
-      long attemptId = waiters.firstLongKey();
-      Waiter waiter = waiters.getAndMoveToLast(attemptId);
-      waiter.lastCheckNanos = nowNanos;
-      if (coordinatorState.findWithheldResult(attemptId) == null) {
-        waiters.remove(attemptId);
-      } else if (confirmRoundTrips(waiter)) {
-        waiter.lastQueryNanos = nowNanos;
-        sendQueries(waiter, term.context::isShardReachable);
-      }
-    }
-  }
-
-  private boolean confirmRoundTrips(Waiter waiter) {
-    boolean isConfirmed = true;
-    for (LinkPosition position : waiter.positions) {
-      if (position.shard() != shard && term.context.isShardReachable(position.shard())) {
-        isConfirmed &= roundTrips.confirmRoundTrip(position.shard(), waiter.lastQueryNanos);
-      }
-    }
-    return isConfirmed;
-  }
-
-  private void sendQueries(Waiter waiter, IntPredicate shardFilter) {
-    for (LinkPosition position : waiter.positions) {
-      if (position.shard() != shard && shardFilter.test(position.shard())) {
+  private void sendQueries(Waiter waiter, Retransmitter.LossDetector detector) {
+    for (LinkPosition position : waiter.withheld.putPositions()) {
+      int target = position.shard();
+      if (target != shard
+          && waiter.queryNanos.containsKey(target)
+          && detector.isLost(target, waiter.queryNanos.get(target))) {
+        waiter.queryNanos.put(target, term.context.nanoTime());
         term.context.sendToShard(
-            position.shard(),
+            target,
             new LinkMessage.QueryPuts(waiter.withheld.attemptId(), position.commandCount()));
       }
     }

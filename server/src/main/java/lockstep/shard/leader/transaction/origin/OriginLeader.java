@@ -2,12 +2,10 @@ package lockstep.shard.leader.transaction.origin;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -16,7 +14,7 @@ import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.channel.ProbeResponder;
-import lockstep.shard.leader.link.LinkRoundTrips;
+import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.session.LeaderSession;
@@ -46,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Gives each transaction of this shard's sessions to a coordinator, again if that attempt fails. A
  * forwarded request is bound to one attempt at a time, so it takes effect at most once.
  */
-public final class OriginLeader implements ProbeResponder.LocalOrigin {
-  private static final long FORWARD_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmitter.Sender {
 
   /** Parkings after which a transaction goes to an owner of its keys, whatever their affinity. */
   private static final int MAX_PARKINGS_WITH_AFFINITY = 1;
@@ -60,7 +57,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin {
   public final TransactionWindow window;
 
   private final Term term;
-  private final LinkRoundTrips roundTrips;
+
   private final SessionGateway gateway;
   private final CoordinatorSelector selector;
   private final BundleManager bundles;
@@ -74,7 +71,6 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin {
 
   public OriginLeader(
       Term term,
-      LinkRoundTrips roundTrips,
       SessionGateway gateway,
       CoordinatorSelector selector,
       ProbeResponder probeResponder,
@@ -82,7 +78,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin {
       CallRunner runner,
       CoordinatorLeader coordinator) {
     this.term = term;
-    this.roundTrips = roundTrips;
+
     this.gateway = gateway;
     this.selector = selector;
     this.bundles = bundles;
@@ -445,30 +441,29 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin {
     }
   }
 
-  public void handleReset(int shard) {
+  /** Probes for every parked transaction at the next tick, because a shard may have come back. */
+  public void expediteProbes() {
     parked.expediteProbes();
-    restartForwarded(forwarded -> forwarded.coordinator() == shard);
   }
 
   public void handleTick() {
-    long nowNanos = term.context.nanoTime();
-    restartForwarded(
-        forwarded ->
-            (nowNanos - forwarded.sentNanos() >= FORWARD_TIMEOUT_NANOS
-                    && roundTrips.confirmRoundTrip(forwarded.coordinator(), forwarded.sentNanos()))
-                || !term.context.isShardReachable(forwarded.coordinator()));
+    retransmitMessages((shard, sentNanos) -> !term.context.isShardReachable(shard));
     resumeDispatch();
     boolean hasOutage = !window.isEmpty() && term.hasOutage();
     parked.handleTick(hasOutage);
     Set<RunningTransaction> stuck = hasOutage ? findStuckTransactions() : Set.of();
     stuck.forEach(transaction -> setCharged(transaction, false));
-    window.handleTick(nowNanos, waitQueue.getCount(Cause.PROBES) + stuck.size());
+    window.handleTick(term.context.nanoTime(), waitQueue.getCount(Cause.PROBES) + stuck.size());
   }
 
-  /** Restarts the forwarded transactions that satisfy {@code isLost}, the oldest first. */
-  private void restartForwarded(Predicate<Forwarded> isLost) {
+  /** Restarts the transactions whose forwarded calls are lost, the oldest first. */
+  @Override
+  public void retransmitMessages(Retransmitter.LossDetector detector) {
     waitQueue.copyTransactions(Cause.PROPOSAL).stream()
-        .filter(transaction -> isLost.test((Forwarded) transaction.state))
+        .filter(
+            transaction ->
+                transaction.state instanceof Forwarded forwarded
+                    && detector.isLost(forwarded.coordinator(), forwarded.sentNanos()))
         .sorted(Comparator.comparingLong(transaction -> transaction.id))
         .forEach(transaction -> restartTransaction(transaction, null));
   }

@@ -2,7 +2,6 @@ package lockstep.shard.leader.transaction.origin;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes the shards of the parked transactions, and refuses those that must fail fast. */
 final class ParkedTransactions {
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Term term;
   private final ProbeResponder localResponder;
@@ -123,7 +121,6 @@ final class ParkedTransactions {
     return shard.isPresent();
   }
 
-  /** Probes for every transaction at the next tick, because a shard may have come back. */
   void expediteProbes() {
     areAllProbesDue = true;
   }
@@ -135,7 +132,8 @@ final class ParkedTransactions {
       RunningTransaction transaction = waitQueue.findFirst(Cause.PROBES);
       if (transaction == null
           || (!areAllProbesDue
-              && nowNanos - getState(transaction).probeNanos < PROBE_INTERVAL_NANOS)) {
+              && nowNanos - getState(transaction).probeNanos
+                  < term.timeouts.getRetransmissionNanos())) {
         break;
       }
       waitQueue.moveToLast(Cause.PROBES, transaction);

@@ -1,6 +1,5 @@
 package lockstep.shard.leader.transaction.participant;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,8 +9,8 @@ import lockstep.protocol.Result;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
 import lockstep.shard.leader.channel.ChannelChanges;
-import lockstep.shard.leader.link.LinkRoundTrips;
 import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
@@ -35,9 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Queues the attempts of other coordinators, grants them their keys, and logs their decisions. */
-public final class ParticipantLeader {
+public final class ParticipantLeader implements Retransmitter.Sender {
   private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantLeader.class);
-  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** An attempt of another shard. It has a {@link Claim} in the state while it holds its keys. */
   private final class RemoteAttempt extends Ticket {
@@ -76,7 +74,7 @@ public final class ParticipantLeader {
   private final HeldPuts heldPuts;
   private final Participant participantState;
   private final LinkTransport transport;
-  private final LinkRoundTrips roundTrips;
+
   private final SessionGateway gateway;
   private final RankClock clock;
   private final KeyScheduler scheduler;
@@ -91,15 +89,12 @@ public final class ParticipantLeader {
   /** By coordinator, the keys of its next decision, if that cannot be applied. */
   private final Map<Integer, List<ObjectName>> blockedLinkKeys = new TreeMap<>();
 
-  private long lastCheckNanos;
-
   public ParticipantLeader(
       Term term,
       ClaimTable claimTable,
       HeldPuts heldPuts,
       Participant participantState,
       LinkTransport transport,
-      LinkRoundTrips roundTrips,
       SessionGateway gateway,
       RankClock clock,
       KeyScheduler scheduler,
@@ -114,7 +109,7 @@ public final class ParticipantLeader {
     this.heldPuts = heldPuts;
     this.participantState = participantState;
     this.transport = transport;
-    this.roundTrips = roundTrips;
+
     this.gateway = gateway;
     this.clock = clock;
     this.scheduler = scheduler;
@@ -124,7 +119,8 @@ public final class ParticipantLeader {
     this.bundles = bundles;
     this.origin = origin;
     this.claimReader = claimReader;
-    lastCheckNanos = term.context.nanoTime();
+    term.timers.schedulePeriodically(
+        term.timeouts.getRetransmissionNanos(), this::refuseStalledAttempts);
   }
 
   /** Takes over the granted claims. Coordinators repeat the proposals that were only queued. */
@@ -366,9 +362,14 @@ public final class ParticipantLeader {
     }
   }
 
-  /** Makes a new leader of {@code coordinator} abort the attempts of its predecessor. */
-  public void handleReset(int coordinator) {
-    copyAttempts(coordinator).forEach(this::sendVote);
+  /** A coordinator that has forgotten an attempt, such as a new leader, aborts it on a vote. */
+  @Override
+  public void retransmitMessages(Retransmitter.LossDetector detector) {
+    for (RemoteAttempt attempt : attempts.copyEntries()) {
+      if (detector.isLost(attempt.coordinator, attempt.sentNanos)) {
+        sendVote(attempt);
+      }
+    }
   }
 
   public List<ObjectName> findStuckKeys(int limit) {
@@ -390,25 +391,13 @@ public final class ParticipantLeader {
         .toList();
   }
 
-  /**
-   * Drops the queued attempts of unreachable shards, and those that wait for stuck keys. Repeats
-   * the votes on the other old attempts, whose coordinators may have forgotten them.
-   */
-  public void handleTick() {
-    long nowNanos = term.context.nanoTime();
-    if (nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
-      return;
-    }
-    lastCheckNanos = nowNanos;
+  /** Drops the queued attempts of unreachable shards, and those that wait for stuck keys. */
+  private void refuseStalledAttempts() {
     for (RemoteAttempt attempt : attempts.copyEntries()) {
-      boolean isReachable = term.context.isShardReachable(attempt.coordinator);
       if (!attempt.isHolding()
-          && (!isReachable || grantedKeys.hasStuckKey(attempt.proposal.footprint()))) {
+          && (!term.context.isShardReachable(attempt.coordinator)
+              || grantedKeys.hasStuckKey(attempt.proposal.footprint()))) {
         refuseAttempt(attempt);
-      } else if (isReachable
-          && nowNanos - attempt.sentNanos >= CHECK_INTERVAL_NANOS
-          && roundTrips.confirmRoundTrip(attempt.coordinator, attempt.sentNanos)) {
-        sendVote(attempt);
       }
     }
   }
