@@ -66,7 +66,8 @@ final class Executions {
     for (int index = 0; index < elements.size(); index++) {
       if (owners[offset + index] != owner) {
         continue;
-      } else if (selected.isEmpty()) {
+      }
+      if (selected.isEmpty()) {
         selected = List.of(elements.get(index));
       } else {
         selected = selected.size() == 1 ? new ArrayList<>(selected) : selected;
