@@ -103,6 +103,10 @@ public final class Server implements Closeable {
     Path pidFile = configuration.pidFile();
     if (pidFile != null) {
       try {
+        if (!Files.isWritable(pidFile)) {
+          // A run under another user id may have left it.
+          Files.deleteIfExists(pidFile);
+        }
         Files.writeString(pidFile, ProcessHandle.current().pid() + "\n");
       } catch (IOException failure) {
         throw new IOException("cannot write the pid-file " + pidFile + ": " + failure, failure);

@@ -2,6 +2,7 @@ package lockstep.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -38,11 +39,17 @@ public final class PrivateFiles {
   /** Opens {@code file}, and gives it mode 0600, or 0660 in a shared volume, if this user may. */
   public static FileChannel openFile(Path file, OpenOption... options) throws IOException {
     int mode = hasModeBits(file.toAbsolutePath().resolveSibling("."), GROUP_WRITE) ? 0660 : 0600;
-    FileChannel channel =
+    FileChannel channel;
+    try {
+      channel =
         FileChannel.open(
             file,
             Set.of(options),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (AccessDeniedException denied) {
+      // Its message is only the path.
+      throw new AccessDeniedException(file.toString(), null, "permission denied; check the owner and mode of the file and its directory");
+    }
     try {
       setMode(file, mode);
       return channel;

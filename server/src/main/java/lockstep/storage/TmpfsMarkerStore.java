@@ -204,6 +204,9 @@ public final class TmpfsMarkerStore implements MarkerStore, Closeable {
           || !Files.getPosixFilePermissions(directory, NOFOLLOW_LINKS).equals(PRIVATE_MODE)) {
         throw new IOException(
             directory + " is not a directory of user " + userId + " with mode 0700", exists);
+      } else if (!Files.isWritable(directory)) {
+        // A marker that this run cannot update is like that of another host.
+        throw new IOException(directory + " is read-only", exists);
       }
       return directory;
     }

@@ -120,6 +120,14 @@ class CommandLineTest {
     }
   }
 
+  /** A run under another user id leaves such a file. Root can write all but a dangling link. */
+  @Test
+  void replacesAPidFileThatItCannotWrite() throws IOException {
+    Path pidFile = Files.createSymbolicLink(directory.resolve("pid"), Path.of("absent/pid"));
+    startServer("node", 0, "pid-file=pid");
+    assertThat(pidFile).hasContent(Long.toString(ProcessHandle.current().pid()));
+  }
+
   @Test
   void checkRefusesLimitsThatContradictEachOther() throws IOException {
     String address = findFreeAddress();

@@ -148,6 +148,10 @@ class ServerConfigurationTest {
         "${DATA:-/a}",
         "$(DATA)",
         "%DATA%",
+        "%DATA-DIR%",
+        "%data.dir%",
+        "!DATA!",
+        "$[data]",
         "%S/lockstep",
         "/var/lib/node-%i",
         "%(data)s",
@@ -161,7 +165,7 @@ class ServerConfigurationTest {
         "$env:DATA"
       })
   void refusesAPathWithAnUnexpandedVariable(String path) {
-    for (String key : List.of("data-directory", "pid-file", "tls-credential-file")) {
+    for (String key : List.of("data-directory", "marker-directory", "pid-file", "tls-credential-file")) {
       String other = key.equals("data-directory") ? "" : "\ndata-directory=data";
       assertThatThrownBy(() -> parseText("node-id=0\n" + key + "=" + path + other))
           .hasMessageContainingAll(key, "is not expanded");
