@@ -31,4 +31,7 @@ The forced membership now lists the lost nodes. Making them learners was rejecte
 planner's limits on moves and capacity, and a spare server would wait for `replacement-delay-ms`. A new field would have needed a second decoder for
 old logs and snapshots. So they are placeholders at the end of the encoded list, which `Membership.members` leaves out.
 
-**Limit.** If no running server knows of an earlier `force`, a later one cannot know either. The two histories then stop when they meet.
+**Limit.** If no running server knows of an earlier `force`, a later one cannot know either. The two histories then stop when they meet, if their epochs are equal.
+A test on real processes showed that they need not be: after an interrupted and repeated command on node 0, and a later one on node 1 alone, 14 of 24 shards
+returned to node 0's history, and node 1's became unchosen files. Telling that from a deliberate second choice needs each group's whole lineage in its membership.
+One parent epoch misses longer chains, and comparing the times in the replica ids would stop healthy shards after a clock error. It was left as a limit, because one of two final choices must yield anyway, and no copy is deleted.

@@ -56,3 +56,11 @@ Two rules are argued, and not in the model:
 
 A power loss with an immediate restart used to resume if the peer saw the reset in time. It now waits, like every other power loss.
 A rollback on a host that stayed up is now quarantined at once, even with no peer running.
+
+## What a test on real processes added
+
+- `force` opens a gate without a majority of the other voters, so the absent one keeps an old host id. If the forced run was on a second host, the first
+  host's marker and that server later prove an old disk together, and the shard serves an earlier state. Neither has any trace of the run, so their state equals
+  that after two crashes. Only refusing to resume after those would exclude it, and `force` already requires that the absent server stays away.
+- A kill between the commit of a boot and its first marker loses a stop token, which only the next boot may use. Accepting an older token would be as safe as a
+  rollback to it, but needs an order between tokens and markers, for a window of milliseconds.

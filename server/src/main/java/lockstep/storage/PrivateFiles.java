@@ -42,13 +42,16 @@ public final class PrivateFiles {
     FileChannel channel;
     try {
       channel =
-        FileChannel.open(
-            file,
-            Set.of(options),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+          FileChannel.open(
+              file,
+              Set.of(options),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     } catch (AccessDeniedException denied) {
       // Its message is only the path.
-      throw new AccessDeniedException(file.toString(), null, "permission denied; check the owner and mode of the file and its directory");
+      throw new AccessDeniedException(
+          file.toString(),
+          null,
+          "permission denied; check the owner and mode of the file and its directory");
     }
     try {
       setMode(file, mode);

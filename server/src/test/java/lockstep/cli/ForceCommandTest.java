@@ -3,7 +3,9 @@ package lockstep.cli;
 import static java.util.Objects.requireNonNull;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +13,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
+import lockstep.local.FreeAddresses;
 import lockstep.local.LocalCluster;
 import lockstep.recovery.BackupFile;
+import lockstep.recovery.ForcedRecovery;
 import lockstep.testing.TestCluster;
+import lockstep.transport.Address;
+import lockstep.transport.ConnectionHandler;
+import lockstep.transport.EventLoop;
+import lockstep.transport.NettyNetwork;
+import lockstep.transport.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -135,6 +145,52 @@ class ForceCommandTest {
         client.call("create-counters!", 3);
         client.call("increment-counters!");
         assertThat(client.call("read-counters", 3)).isEqualTo(List.of(2L, 1L, 2L));
+      }
+    }
+  }
+
+  /** Returns a network in which connections to {@code hiddenAddress} are refused. */
+  private static Network createNetworkWithout(Address hiddenAddress) throws IOException {
+    Address unusedAddress = FreeAddresses.reserveAddress();
+    Network network = new NettyNetwork();
+    return new Network() {
+      @Override
+      public void connect(Address address, int lane, EventLoop loop, ConnectionHandler handler) {
+        network.connect(
+            address.equals(hiddenAddress) ? unusedAddress : address, lane, loop, handler);
+      }
+
+      @Override
+      public Closeable listen(Address address, Acceptor acceptor) throws IOException {
+        return network.listen(address, acceptor);
+      }
+    };
+  }
+
+  /** That node may have the latest copy. */
+  @Test
+  void refusesWhileOnlyItsPeersReachANode() throws IOException {
+    try (TestCluster cluster = startCluster(5, 5);
+        ClusterAdmin admin =
+            new ClusterAdmin(
+                cluster.getAddresses(), createNetworkWithout(cluster.getAddresses().get(1)))) {
+      cluster.awaitHealthy();
+      for (int nodeId = 2; nodeId < 5; nodeId++) {
+        cluster.kill(nodeId);
+      }
+      awaitPlan(cluster);
+      admin.awaitStatus(
+          "node 0 to reach node 1",
+          PLAN_TIMEOUT,
+          status -> status.findPeersThatReach(1).equals(List.of(0)));
+      assertThatThrownBy(() -> ForcedRecovery.plan(admin, List.of()).close())
+          .hasMessageContaining("node 1 answers nodes [0], but not this command");
+
+      cluster.kill(1);
+      admin.awaitStatus(
+          "node 0 to lose node 1", PLAN_TIMEOUT, status -> status.findPeersThatReach(1).isEmpty());
+      try (ForcedRecovery recovery = ForcedRecovery.plan(admin, List.of())) {
+        assertThat(recovery.getSteps()).hasSize(4);
       }
     }
   }

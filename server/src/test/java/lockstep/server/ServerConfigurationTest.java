@@ -165,7 +165,8 @@ class ServerConfigurationTest {
         "$env:DATA"
       })
   void refusesAPathWithAnUnexpandedVariable(String path) {
-    for (String key : List.of("data-directory", "marker-directory", "pid-file", "tls-credential-file")) {
+    for (String key :
+        List.of("data-directory", "marker-directory", "pid-file", "tls-credential-file")) {
       String other = key.equals("data-directory") ? "" : "\ndata-directory=data";
       assertThatThrownBy(() -> parseText("node-id=0\n" + key + "=" + path + other))
           .hasMessageContainingAll(key, "is not expanded");

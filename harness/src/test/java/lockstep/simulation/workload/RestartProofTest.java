@@ -13,6 +13,7 @@ import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
@@ -378,6 +379,55 @@ class RestartProofTest {
     observer.endOutage();
 
     assertWritesSurvive(write.getNow(0L));
+  }
+
+  /**
+   * Neither the observer nor machine 0 has a trace of the forced run, so without a reboot their
+   * state is that of {@link #bothRunningServersResumeAfterCrashingTogether}.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 20", "false, 0"})
+  void serverThatForceGaveUpConfirmsAnOldDiskUnlessItReboots(
+      boolean isRebooted, long expectedCount) {
+    nodes.scheduler.runFor(SECOND);
+    observer.startOutage(false);
+    restarted.startOutage(false);
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    restarted.moveToMachine(1);
+    restarted.endOutage();
+    nodes.scheduler.runFor(5 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 20);
+    restarted.startOutage(false);
+    restarted.moveToMachine(0);
+    rollBack(image, /* isPowerLoss= */ false);
+    restarted.endOutage();
+    if (isRebooted) {
+      observer.rebootMachine();
+    } else {
+      nodes.cluster.forgetCommittedLogs();
+    }
+    observer.endOutage();
+
+    CompletableFuture<Long> read = nodes.connectClient().readCount(0);
+    if (isRebooted) {
+      nodes.assertUnanswered(read);
+      holder.endOutage();
+    }
+    assertThat(nodes.awaitResult(read)).isEqualTo(expectedCount);
+  }
+
+  /** The reboot erases the observer's host id, before the two meet again. */
+  @Test
+  void crashDuringThePlannedRebootOfTheOnlyPeerWaits() {
+    stopHolder();
+    observer.startCleanOutage();
+    observer.rebootMachine();
+    restarted.startOutage(false);
+    observer.endOutage();
+    restarted.endOutage();
+
+    assertWaitsForHolder("did not know its host id");
   }
 
   @Test

@@ -71,7 +71,7 @@ public final class ClusterAdmin implements Closeable {
     this(seedAddresses, new NettyNetwork());
   }
 
-  public ClusterAdmin(List<Address> seedAddresses, NettyNetwork network) {
+  public ClusterAdmin(List<Address> seedAddresses, Network network) {
     this.seedAddresses = new CopyOnWriteArrayList<>(seedAddresses);
     this.network = network;
   }
