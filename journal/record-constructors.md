@@ -23,9 +23,22 @@ A map or a set is not decoded if the reader's class cannot hold a key, or merges
 | Compare the bytes of a second encoding | `Map.copyOf` and `HashMap` have no specified order |
 | Compare the original with its decoded copy | Unordered keys without `equals` cannot be paired, and a record that a call has copied has other collection classes |
 | Let the result count for old values too | A stored `"#12"` would be read as `"##12"` with no error. The descriptor has a `CHECKED` flag, and a record without it that would change is read as a generic one |
-| Accept an old record if a second run of the constructor changes nothing | A first version did. A constructor that turns `"depot A1"` into `"invalid"` passes that test. It now applies only to a record of another version |
+| Accept an old record if a second run of the constructor changes nothing | A first version did. A constructor that turns `"depot A1"` into `"invalid"` passes that test. It now applies only if the constructor fills an absent or null field. A second version applied it to every record of another version, and changed the same text when an unrelated field was added |
 | Run the constructor in calls and bundles too | It can read static fields that the linker has not assigned yet, and the client's check cannot see that. Stored validators also depend on the allocating constructor, so that one stays for code |
 | Keep rebuilding a comparator that cannot be stored | It needed a trial construction for each field. A comparator in a static field does the same |
+
+## Keys that earlier releases stored
+
+Refusing to decode left two kinds of old value with no reader: a map that 0.3 had split, which the newer class merges and the older cannot hold, and
+a map keyed by a record whose constructor changes it. Such a value is now decoded again, with each map or set of unchecked record keys as a tree whose
+comparator, `UnusableKeys`, throws. A tree is built without comparing, so iteration and re-encoding work, and no lookup can miss silently.
+
+| Option | Why not |
+|---|---|
+| Generic keys in an ordinary hash table | A lookup with an instance misses silently, and an update splits the key again |
+| Only the comparator throws | `new HashMap<>(map)` and `update-vals` copy the keys into an ordinary table, so the keys throw when they are hashed or compared too |
+| The same for new values | A copy of a map with one entry into an array map compares nothing, so a lookup in the copy misses. New values keep the refusal, and Clojure records got the `CHECKED` flag to tell them apart |
+| Only the collections at fault | It needs a pass that continues after the failure, to record their offsets. A repair of the value ends the restriction anyway |
 
 ## Limits
 

@@ -37,7 +37,7 @@ final class FieldComparison {
     return originals.length == copies.length && findChangedIndex(originals, copies) < 0;
   }
 
-  private boolean isCopy(@Nullable Object original, @Nullable Object copy) {
+  boolean isCopy(@Nullable Object original, @Nullable Object copy) {
     if (original == copy || original == null || copy == null) {
       return original == copy;
     } else if (ValueKind.of(original.getClass()) == ValueKind.JAVA_COLLECTION) {

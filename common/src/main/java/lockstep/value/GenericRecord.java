@@ -53,6 +53,9 @@ public abstract class GenericRecord
   /** The record that this one was converted from, until a field or an extension changes. */
   private @Nullable GenericRecord storedVersion;
 
+  /** See {@link UnusableKeys}. A copy of the collection must not give a wrong answer either. */
+  private boolean isUnusableKey;
+
   protected GenericRecord() {}
 
   /** Returns a record of the same class with the given content. */
@@ -79,6 +82,17 @@ public abstract class GenericRecord
     GenericRecord copy = createCopy(descriptor, fields, extensions, metadata);
     copy.storedVersion = version;
     return copy;
+  }
+
+  final GenericRecord markUnusableKey() {
+    isUnusableKey = true;
+    return this;
+  }
+
+  private void requireUsableKey() {
+    if (isUnusableKey) {
+      throw IncompatibleRecordException.forUnusableKey();
+    }
   }
 
   final GenericRecord getStoredVersion() {
@@ -274,6 +288,7 @@ public abstract class GenericRecord
 
   @Override
   public boolean equiv(Object other) {
+    requireUsableKey();
     if (isJavaRecord()) {
       return equals(other);
     }
@@ -285,11 +300,13 @@ public abstract class GenericRecord
 
   @Override
   public int hasheq() {
+    requireUsableKey();
     return Symbol.intern(null, descriptor.name()).hasheq() ^ APersistentMap.mapHasheq(this);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
+    requireUsableKey();
     // Only a Clojure record equals a map of another class.
     boolean isComparable =
         other instanceof GenericRecord record
@@ -301,6 +318,7 @@ public abstract class GenericRecord
 
   @Override
   public int hashCode() {
+    requireUsableKey();
     return APersistentMap.mapHash(this) ^ (isJavaRecord() ? descriptor.name().hashCode() : 0);
   }
 
@@ -309,6 +327,7 @@ public abstract class GenericRecord
     if (descriptor.hasFlag(RecordDescriptor.OVERRIDES_TO_STRING)) {
       throw createMissingClassError("calling toString");
     }
-    return descriptor.name() + "@" + Integer.toHexString(hashCode());
+    boolean printsHash = !isUnusableKey && !isJavaRecord();
+    return descriptor.name() + (printsHash ? "@" + Integer.toHexString(hashCode()) : fields);
   }
 }

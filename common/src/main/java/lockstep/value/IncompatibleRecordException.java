@@ -2,25 +2,36 @@ package lockstep.value;
 
 import lockstep.wire.MalformedDataException;
 
-/** A stored map or set cannot be decoded with the reader's version of the record in its keys. */
+/** The reader's version of a record class cannot represent the keys of a stored map or set. */
 public final class IncompatibleRecordException extends MalformedDataException {
   private static final long serialVersionUID = 1;
 
-  private IncompatibleRecordException(String cause) {
-    super(
+  private IncompatibleRecordException(String message) {
+    super(message);
+  }
+
+  private static IncompatibleRecordException forDecoding(String cause) {
+    return new IncompatibleRecordException(
         "cannot decode a map or a set: "
             + cause
             + ", so a lookup could give a wrong answer. Use the version of the class that stored"
             + " the value to key it by an id instead");
   }
 
-  static IncompatibleRecordException forUnheldField(String recordName) {
+  static IncompatibleRecordException forUnusableKey() {
     return new IncompatibleRecordException(
+        "cannot look up, hash or compare a key that release 0.3 or earlier stored: this version of"
+            + " its record class would change, merge or not hold the keys of that value. Iterate"
+            + " over the entries, and create new keys from the fields of each stored one");
+  }
+
+  static IncompatibleRecordException forUnheldField(String recordName) {
+    return forDecoding(
         "this version of the record " + recordName + " cannot hold the stored fields of a key");
   }
 
   static IncompatibleRecordException forMergedKeys() {
-    return new IncompatibleRecordException(
+    return forDecoding(
         "two of its keys are equal in this version of their record class");
   }
 }

@@ -211,6 +211,12 @@ public final class JavaCollections {
     Comparator<?> comparator = findComparator(lookupCollection);
     Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
     Kind kind = isSorted(lookupCollection) ? sortedKind : getKind(backing);
+    UnusableKeys keys =
+        UnusableKeys.findInstance(comparator, /* isJavaCollection= */ true, kind.isMap());
+    if (keys != null) {
+      kind = KINDS[keys.javaKind()];
+      comparator = keys.storedComparator();
+    }
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
       writer.writeComparator(comparator, backing);
@@ -284,11 +290,16 @@ public final class JavaCollections {
     Comparator<Object> comparator = isSorted ? reader.readComparator() : null;
     Object constant = kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP ? reader.readValue() : null;
     int previousShippedCount = reader.shippedValueCount;
+    boolean hasKeys = kind.isMap() || isSorted || kind == Kind.SET;
     @Nullable Object[] content =
-        kind.isMap() || isSorted || kind == Kind.SET
+        hasKeys
             ? reader.readEntries(reader.readCount(kind.isMap() ? 2 : 1), kind.isMap(), comparator)
             : reader.readElements();
     List<Object> values = Arrays.asList(content);
+    if (hasKeys && reader.hasUnusableKey(content, kind.isMap())) {
+      UnusableKeys keys = new UnusableKeys(Tags.JAVA_COLLECTION, ordinal, kind.isMap(), comparator);
+      return kind.isMap() ? buildTreeMap(keys, values) : buildTreeSet(keys, values);
+    }
     boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
     try {
       if (isSorted && (comparator != null || hasSubstitutes || reader.deferredTables != null)) {

@@ -20,11 +20,7 @@ final class RecordChecker extends ValueReader {
   /** The mutable objects that a constructor has copied, with the name of its record. */
   private final IdentityHashMap<Object, String> copiedObjects = new IdentityHashMap<>();
 
-  /**
-   * {@code recordEndOffsets} marks the records to check. The others were written as they had been
-   * read, possibly in another version.
-   */
-  RecordChecker(
+  private RecordChecker(
       byte[] bytes,
       BitSet recordEndOffsets,
       HandleResolver handleResolver,
@@ -34,13 +30,31 @@ final class RecordChecker extends ValueReader {
     startSnapshots();
   }
 
-  /** Throws {@link UnencodableValueException} unless the value survives decoding unchanged. */
-  void checkValue() {
+  /**
+   * Throws {@link UnencodableValueException} unless the value survives decoding unchanged.
+   *
+   * @param recordEndOffsets marks the records to check. The others were written as they had been
+   *     read, possibly in another version
+   */
+  static void checkValue(
+      byte[] bytes,
+      BitSet recordEndOffsets,
+      HandleResolver handleResolver,
+      CodeResolver codeResolver) {
     try {
-      readLastValue();
+      decodeWithRetry(
+              () -> new RecordChecker(bytes, recordEndOffsets, handleResolver, codeResolver),
+              checker -> {
+                checker.readLastValue();
+                return checker;
+              })
+          .checkMutableObjects();
     } catch (IncompatibleRecordException e) {
       throw new UnencodableValueException("cannot encode the value: " + e.getMessage(), e);
     }
+  }
+
+  private void checkMutableObjects() {
     if (hasModifiedSnapshot()) {
       throw createRefusal(
           String.join(" or ", recordNames),

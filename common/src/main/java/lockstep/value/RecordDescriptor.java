@@ -21,7 +21,10 @@ record RecordDescriptor(
 
   private static final int HAS_LISTS = 8;
 
-  /** A {@link RecordChecker} has accepted this Java record. Format versions 1 to 3 had none. */
+  /**
+   * Format versions 1 to 3 lack this flag. Each later Clojure record has it, and a Java record that
+   * a {@link RecordChecker} has accepted.
+   */
   static final int CHECKED = 16;
 
   /** A value refers by index to this many of its descriptors, and repeats further ones. */
@@ -33,6 +36,14 @@ record RecordDescriptor(
 
   RecordDescriptor withFlag(int flag) {
     return new RecordDescriptor(name, flags | flag, typedKeys, interfaceNames);
+  }
+
+  /** As {@link #equals}, but ignores {@link #CHECKED}. */
+  boolean describesSameClass(RecordDescriptor other) {
+    return (flags | CHECKED) == (other.flags | CHECKED)
+        && name.equals(other.name)
+        && typedKeys.equals(other.typedKeys)
+        && interfaceNames.equals(other.interfaceNames);
   }
 
   void writeDescriptor(ValueWriter writer) {

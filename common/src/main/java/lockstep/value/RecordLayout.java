@@ -99,6 +99,11 @@ public final class RecordLayout {
     return isSame;
   }
 
+  /** Returns whether {@code entries} has a value for the field at {@code index}. */
+  boolean isFieldStored(int index, @Nullable Object[] entries) {
+    return new PersistentArrayMap(entries).containsKey(keys[index]);
+  }
+
   /** As {@link #hasSameKeys}, and the value of each primitive field has the type of that field. */
   boolean hasSameKeysAndTypes(@Nullable Object[] entries) {
     boolean isSame = hasSameKeys(entries);

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +140,7 @@ final class RecordType {
   }
 
   private RecordDescriptor createDescriptor(Class<?> type) throws NoSuchMethodException {
-    int flags = isJavaRecord ? RecordDescriptor.JAVA_RECORD : 0;
+    int flags = isJavaRecord ? RecordDescriptor.JAVA_RECORD : RecordDescriptor.CHECKED;
     List<Keyword> typedKeys = new ArrayList<>();
     if (!isJavaRecord && type.getMethod("toString").getDeclaringClass() != Object.class) {
       flags |= RecordDescriptor.OVERRIDES_TO_STRING;
@@ -266,18 +267,23 @@ final class RecordType {
       ValueReader.requireType(entries[index], Keyword.class);
     }
     IPersistentMap extensions = reader.readOptional(IPersistentMap.class);
+    RecordDescriptor stored = resolved.descriptor();
+    if (reader.isInKeptKey && !stored.hasFlag(RecordDescriptor.CHECKED)) {
+      reader.unusableRecordCount++;
+      return createStoredVersion(reader, stored, entries, extensions).markUnusableKey();
+    }
     RecordType type = resolved.type();
     Object record =
         type == null
             ? null
-            : type.convertRecord(reader, resolved.descriptor(), entries, extensions);
+            : type.convertRecord(reader, stored, entries, extensions);
     if (type != null && type.isJavaRecord) {
-      reader.onJavaRecord(resolved.descriptor().name(), entries, record);
+      reader.onJavaRecord(stored.name(), entries, record);
     }
     if (record != null) {
       return record;
     } else if (type != null) {
-      reader.addUnheldRecord(resolved.descriptor());
+      reader.addUnheldRecord(stored);
     }
     GenericRecord generic = createGenericRecord(reader, resolved, entries, extensions);
     reader.addGenericRecord(generic);
@@ -294,7 +300,7 @@ final class RecordType {
     GenericRecord prototype = resolved.prototype();
     if (prototype != null
         && layout != null
-        && !(layout.descriptor.equals(stored) && layout.hasSameKeysAndTypes(entries))) {
+        && !(layout.descriptor.describesSameClass(stored) && layout.hasSameKeysAndTypes(entries))) {
       RecordLayout.Content content = layout.assignByKey(stored, entries, extensions);
       IPersistentMap fields = layout.createFields(content.fieldValues());
       if (fields == null || content.hasUnheldField()) {
@@ -312,10 +318,18 @@ final class RecordType {
       }
       prototype = null;
     }
-    if (prototype == null) {
-      prototype = GenericRecordClasses.getPrototype(stored, reader);
-    }
-    return prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null);
+    return prototype == null
+        ? createStoredVersion(reader, stored, entries, extensions)
+        : prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null);
+  }
+
+  private static GenericRecord createStoredVersion(
+      ValueReader reader,
+      RecordDescriptor stored,
+      @Nullable Object[] entries,
+      @Nullable IPersistentMap extensions) {
+    return GenericRecordClasses.getPrototype(stored, reader)
+        .createCopy(stored, new PersistentArrayMap(entries), extensions, null);
   }
 
   /** As {@link #createRecord}, and registers the stored version if the result differs from it. */
@@ -340,9 +354,7 @@ final class RecordType {
           reader,
           javaRecord,
           entries,
-          () ->
-              GenericRecordClasses.getPrototype(stored, reader)
-                  .createCopy(stored, new PersistentArrayMap(entries), extensions, null));
+          () -> createStoredVersion(reader, stored, entries, extensions));
     }
     return record;
   }
@@ -365,8 +377,7 @@ final class RecordType {
       @Nullable Object[] entries,
       @Nullable IPersistentMap extensions) {
     @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
-    boolean hasSameKeys = layout.hasSameKeys(entries);
-    if (hasSameKeys) {
+    if (layout.hasSameKeys(entries)) {
       for (int index = 0; index < keys.length; index++) {
         arguments[index] = entries[2 * index + 1];
       }
@@ -392,9 +403,8 @@ final class RecordType {
     } catch (IllegalArgumentException e) {
       return null;
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof Error error && !(error instanceof AssertionError)) {
-        throw error;
-      } else if (hasSameKeys) {
+      rethrowError(e);
+      if (IntStream.range(0, keys.length).allMatch(index -> layout.isFieldStored(index, entries))) {
         return null;
       }
       throw new MalformedDataException(
@@ -404,6 +414,12 @@ final class RecordType {
           e);
     } catch (ReflectiveOperationException e) {
       throw Util.sneakyThrow(e);
+    }
+  }
+
+  private static void rethrowError(InvocationTargetException failure) {
+    if (failure.getCause() instanceof Error error && !(error instanceof AssertionError)) {
+      throw error;
     }
   }
 
@@ -431,13 +447,27 @@ final class RecordType {
     Record record = (Record) constructor.newInstance(arguments);
     FieldComparison comparison = new FieldComparison(unused -> {});
     @Nullable Object[] values = getFieldValues(record);
-    if (comparison.findChangedIndex(arguments, values) < 0) {
-      return record;
-    } else if (hasStoredFields(record, entries)) {
+    boolean isChanged = false;
+    boolean fillsField = false;
+    for (int index = 0; index < values.length; index++) {
+      Object argument = arguments[index];
+      if (!comparison.isCopy(argument, values[index])
+          && !comparison.isCopy(
+              Reflection.convertValue(fields[index].getType(), argument), values[index])) {
+        isChanged = true;
+        fillsField |= argument == null || !layout.isFieldStored(index, entries);
+      }
+    }
+    if (!isChanged || !fillsField) {
+      return isChanged ? null : record;
+    }
+    // Filling a field may convert the others from an older version, which is not repeated.
+    try {
+      Record repeated = (Record) constructor.newInstance(values);
+      return comparison.findChangedIndex(values, getFieldValues(repeated)) < 0 ? record : null;
+    } catch (InvocationTargetException e) {
+      rethrowError(e);
       return null;
     }
-    // A conversion from another version is not repeated, unlike the other changes.
-    Record repeated = (Record) constructor.newInstance(values);
-    return comparison.findChangedIndex(values, getFieldValues(repeated)) < 0 ? record : null;
   }
 }

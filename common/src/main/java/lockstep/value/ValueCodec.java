@@ -87,7 +87,7 @@ public final class ValueCodec {
     writer.writeValue(value);
     byte[] bytes = writer.output.toByteArray();
     if (writer.recordEndOffsets != null) {
-      new RecordChecker(bytes, writer.recordEndOffsets, handleResolver, codeResolver).checkValue();
+      RecordChecker.checkValue(bytes, writer.recordEndOffsets, handleResolver, codeResolver);
     }
     return bytes;
   }

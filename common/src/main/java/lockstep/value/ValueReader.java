@@ -18,6 +18,7 @@ import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -65,6 +67,15 @@ public class ValueReader {
 
   /** See {@link #decodeWithRetry}. */
   boolean keepsUncheckedRecordsGeneric;
+
+  /** The keys that hold an unchecked record, if this reader keeps those in their stored form. */
+  private @Nullable Set<@Nullable Object> keptKeys;
+
+  /** Whether {@link #keptKeys} is not null, and the current value is part of a key. */
+  boolean isInKeptKey;
+
+  /** How many records such keys have held. */
+  int unusableRecordCount;
 
   /** The mutable objects as they were decoded, once {@link #startSnapshots} has been called. */
   private @Nullable List<MutableSnapshot> snapshots;
@@ -109,20 +120,34 @@ public class ValueReader {
   }
 
   /**
-   * Applies {@code decoder} to a reader from {@code readerFactory}. If the constructor of a record
-   * that no writer has checked modifies a part of the value, a second reader decodes all such
-   * records as generic ones, which have the stored content.
+   * Applies {@code decoder} to a reader from {@code readerFactory}, and again to a further reader if
+   * records that no writer has checked need their stored form. All of them become generic records
+   * if a constructor modifies a part of the value. Those in keys become {@link UnusableKeys} if the
+   * reader's classes cannot represent the keys of a map or a set.
    */
   static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
       Supplier<R> readerFactory, Function<R, T> decoder) {
-    R reader = readerFactory.get();
-    T result = decoder.apply(reader);
-    if (!reader.hasModifiedSnapshot()) {
-      return result;
+    boolean keepsRecords = false;
+    boolean keepsKeys = false;
+    while (true) {
+      R reader = readerFactory.get();
+      reader.keepsUncheckedRecordsGeneric = keepsRecords;
+      if (keepsKeys) {
+        ((ValueReader) reader).keptKeys = Collections.newSetFromMap(new IdentityHashMap<>());
+      }
+      try {
+        T result = decoder.apply(reader);
+        if (keepsRecords || !reader.hasModifiedSnapshot()) {
+          return result;
+        }
+        keepsRecords = true;
+      } catch (IncompatibleRecordException e) {
+        if (keepsKeys) {
+          throw e;
+        }
+        keepsKeys = true;
+      }
     }
-    reader = readerFactory.get();
-    reader.keepsUncheckedRecordsGeneric = true;
-    return decoder.apply(reader);
   }
 
   /** Copies the mutable objects that have been read, and from now on each further one. */
@@ -261,7 +286,8 @@ public class ValueReader {
   final void addGenericRecord(GenericRecord record) {
     substituteCount++;
     String name = record.getDescriptor().name();
-    if (record.isJavaRecord()) {
+    if (record.isJavaRecord()
+ && (holdsCode() || record.getDescriptor().hasFlag(RecordDescriptor.CHECKED))) {
       genericJavaRecordName = name;
     }
     if (holdsCode() && !genericLayouts.containsKey(name)) {
@@ -558,7 +584,9 @@ public class ValueReader {
   private Object readArrayMap() {
     int previousCount = shippedValueCount;
     @Nullable Object[] entries = readEntries(readCount(2), /* isMap= */ true);
-    if (shippedValueCount != previousCount
+    if (hasUnusableKey(entries, /* isMap= */ true)) {
+      return buildUnusableTable(Tags.ARRAY_MAP, entries, /* isMap= */ true, null);
+    } else if (shippedValueCount != previousCount
         && recordTypes != null
         && deferredTables == null
         && entries.length > 2
@@ -571,6 +599,9 @@ public class ValueReader {
   private Object readHashTable(boolean isMap) {
     int previousCount = shippedValueCount;
     @Nullable Object[] values = readEntries(readCount(isMap ? 2 : 1), isMap);
+    if (hasUnusableKey(values, isMap)) {
+      return buildUnusableTable(isMap ? Tags.HASH_MAP : Tags.HASH_SET, values, isMap, null);
+    }
     DeferredTables deferral = findDeferral(values, isMap, previousCount);
     try {
       Object table =
@@ -590,6 +621,9 @@ public class ValueReader {
     Comparator<Object> comparator = custom == null ? RT.DEFAULT_COMPARATOR : custom;
     int previousSubstituteCount = substituteCount;
     @Nullable Object[] values = readEntries(count, isMap, custom);
+    if (hasUnusableKey(values, isMap)) {
+      return buildUnusableTable(isMap ? Tags.SORTED_MAP : Tags.SORTED_SET, values, isMap, custom);
+    }
     // A class may have changed its natural order. Comparing anything else would need absent code.
     boolean isOrderTrusted =
         custom != null || deferredTables != null || substituteCount != previousSubstituteCount;
@@ -620,11 +654,39 @@ public class ValueReader {
 
   private @Nullable Object readKey() {
     int previousCount = unheldRecordCount;
-    Object key = readValue();
+    Object key = keptKeys == null ? readValue() : readKeptKey(keptKeys);
     if (unheldRecordCount != previousCount) {
       throw IncompatibleRecordException.forUnheldField(unheldRecordName);
     }
     return key;
+  }
+
+  private @Nullable Object readKeptKey(Set<@Nullable Object> keys) {
+    int previousCount = unusableRecordCount;
+    boolean wasInKeptKey = isInKeptKey;
+    isInKeptKey = true;
+    Object key = readValue();
+    isInKeptKey = wasInKeptKey;
+    if (unusableRecordCount != previousCount) {
+      keys.add(key);
+    }
+    return key;
+  }
+
+  /** Returns whether the collection of {@code values} needs {@link UnusableKeys}. */
+  final boolean hasUnusableKey(@Nullable Object[] values, boolean isMap) {
+    for (int index = 0; keptKeys != null && index < values.length; index += isMap ? 2 : 1) {
+      if (keptKeys.contains(values[index])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Object buildUnusableTable(
+      int tag, @Nullable Object[] values, boolean isMap, @Nullable Comparator<Object> comparator) {
+    return SortedCollectionBuilder.buildCollection(
+        new UnusableKeys(tag, 0, isMap, comparator), values, isMap);
   }
 
   /**
@@ -648,7 +710,7 @@ public class ValueReader {
     }
     isInSortedKey = wasInSortedKey;
     try {
-      return hasConvertedKey && deferredTables == null
+      return hasConvertedKey && deferredTables == null && !hasUnusableKey(values, isMap)
           ? sortEntries(comparator, values, isMap)
           : values;
     } catch (IncompatibleRecordException e) {

@@ -13,10 +13,9 @@ import clojure.lang.ISeq;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashMap;
-import clojure.lang.PersistentTreeMap;
-import clojure.lang.PersistentTreeSet;
 import clojure.lang.PersistentVector;
 import clojure.lang.RT;
+import clojure.lang.Sorted;
 import clojure.lang.Symbol;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -247,13 +246,11 @@ public class ValueWriter {
         writeName(Tags.SYMBOL, symbol);
       }
       case SORTED_MAP -> {
-        writeCollectionHeader(Tags.SORTED_MAP, value);
-        writeClojureComparator(((PersistentTreeMap) value).comparator(), value);
+        writeSortedHeader(Tags.SORTED_MAP, (Sorted) value);
         ((IKVReduce) value).kvreduce(entryWriter, null);
       }
       case SORTED_SET -> {
-        writeCollectionHeader(Tags.SORTED_SET, value);
-        writeClojureComparator(((PersistentTreeSet) value).comparator(), value);
+        writeSortedHeader(Tags.SORTED_SET, (Sorted) value);
         writeElements((Iterable<?>) value);
       }
       case HASH_SET -> writeCollection(Tags.HASH_SET, value);
@@ -455,8 +452,17 @@ public class ValueWriter {
     }
   }
 
-  private void writeClojureComparator(Comparator<?> comparator, Object collection) {
-    writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator, collection);
+  private void writeSortedHeader(int sortedTag, Sorted collection) {
+    Comparator<?> comparator = collection.comparator();
+    UnusableKeys keys =
+        UnusableKeys.findInstance(
+            comparator, /* isJavaCollection= */ false, sortedTag == Tags.SORTED_MAP);
+    int tag = keys == null ? sortedTag : keys.storedTag();
+    comparator = keys == null ? comparator : keys.storedComparator();
+    writeCollectionHeader(tag, collection);
+    if (tag == sortedTag) {
+      writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator, collection);
+    }
   }
 
   /** Writes the comparator of a sorted collection; null stands for the default order. */

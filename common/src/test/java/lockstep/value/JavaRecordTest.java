@@ -13,6 +13,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,9 +39,12 @@ class JavaRecordTest {
     return CODEC.encodePartially(value).bytes();
   }
 
+  private static byte[] renameClasses(byte[] bytes, String prefix, String newPrefix) {
+    return new String(bytes, ISO_8859_1).replace(prefix, newPrefix).getBytes(ISO_8859_1);
+  }
+
   private static Object decodeRenamed(byte[] bytes, String prefix, String newPrefix) {
-    return CODEC.decode(
-        new String(bytes, ISO_8859_1).replace(prefix, newPrefix).getBytes(ISO_8859_1));
+    return CODEC.decode(renameClasses(bytes, prefix, newPrefix));
   }
 
   private static Object decodeAsNewVersion(byte[] bytes) {
@@ -296,6 +300,90 @@ class JavaRecordTest {
           .isInstanceOf(IncompatibleRecordException.class)
           .hasMessageContaining("two of its keys are equal");
     }
+  }
+
+  private static Collection<?> getKeys(Object table) {
+    return table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table;
+  }
+
+  /** Returns the decoded {@code bytes}, which encode a table with two keys. */
+  private static Object assertIterableWithoutLookups(byte[] bytes, Object probe) {
+    Object table = CODEC.decode(bytes);
+    assertThat(RT.count(RT.seq(table))).isEqualTo(2);
+    assertThat(CODEC.encode(table)).isEqualTo(bytes);
+    assertThatThrownBy(() -> RT.contains(table, probe))
+        .isInstanceOf(IncompatibleRecordException.class);
+    assertThatThrownBy(() -> new HashSet<>(getKeys(table)))
+        .isInstanceOf(IncompatibleRecordException.class);
+    List<?> parts = (List<?>) CODEC.decode(CODEC.encode(List.of(new OldWeight(1), table)));
+    assertThat(parts.get(0)).isEqualTo(new OldWeight(1));
+    return table;
+  }
+
+  @Test
+  void uncheckedKeysThatTheClassMergesOrCannotHoldStayReadable() {
+    for (Function<List<Object>, Object> factory : TABLE_FACTORIES) {
+      byte[] merged = encodeUnchecked(factory.apply(List.of(new OldKey(1), new OldKey(-1))));
+      assertIterableWithoutLookups(renameClasses(merged, "$Old", "$New"), new NewKey(1, null));
+      byte[] unheld =
+          encodeUnchecked(factory.apply(List.of(new NewKey(1, null), new NewKey(2, null))));
+      assertIterableWithoutLookups(renameClasses(unheld, "$New", "$Old"), new OldKey(1));
+    }
+  }
+
+  @Test
+  void uncheckedKeysThatTheirConstructorWouldChangeKeepTheirStoredFields() {
+    Map<Label, Long> counts = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+    counts.put(new Label("box"), 1L);
+    counts.put(new Label("bag"), 2L);
+    Object table = assertIterableWithoutLookups(encodeUnchecked(counts), new Label("box"));
+    assertThat(getKeys(table).stream().map(Keyword.intern("text")::invoke))
+        .containsExactly("#box", "#bag");
+  }
+
+  @Test
+  void uncheckedRecordThatModifiesAnArgumentDoesNotPreventOtherWrites() {
+    Object trip = CODEC.decode(encodeUnchecked(new RoundTrip(new ArrayList<>())));
+    assertThat(CODEC.decode(CODEC.encode(List.of(trip, new OldWeight(1)))))
+        .isEqualTo(List.of(trip, new OldWeight(1)));
+  }
+
+  record OldCode(String text) {}
+
+  record NewCode(String text, String note) {
+    NewCode {
+      text = text.length() == 2 ? "depot " + text : "invalid";
+    }
+  }
+
+  record OldSerial(String text) {}
+
+  record NewSerial(String text, String note) {
+    NewSerial {
+      text = "#" + Long.parseLong(text);
+      note = note == null ? "" : note;
+    }
+  }
+
+  record OldTicket(String text, String note) {}
+
+  record NewTicket(String text) {
+    NewTicket {
+      text = "#" + Long.parseLong(text);
+    }
+  }
+
+  @Test
+  void uncheckedRecordOfAnotherVersionKeepsItsStoredFields() {
+    Map.of(
+            new OldCode("depot A1"), "depot A1",
+            new OldSerial("12"), "12",
+            new OldTicket("#12", null), "#12")
+        .forEach(
+            (record, text) ->
+                assertThat(decodeAsNewVersion(encodeUnchecked(record)))
+                    .extracting(Keyword.intern("text")::invoke)
+                    .isEqualTo(text));
   }
 
   @Test
