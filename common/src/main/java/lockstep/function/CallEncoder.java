@@ -575,7 +575,8 @@ public final class CallEncoder {
         String qualifiedName = name.sym.toString();
         verifier.verifyVar(qualifiedName);
         boolean isPrinting = ExtensionTables.isPrintingFunction(qualifiedName);
-        needs = new VarNeeds(isPrinting, isPrinting || LocaleRoot.isCaseFunction(qualifiedName));
+        // These functions change case, or convert their argument to a string.
+        needs = new VarNeeds(isPrinting, isPrinting || qualifiedName.startsWith("clojure.string/"));
         verifiedVars.put(name, needs);
       }
       namesPrintingFunction |= needs.isPrinting();

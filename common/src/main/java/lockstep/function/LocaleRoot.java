@@ -1,16 +1,11 @@
 package lockstep.function;
 
 import java.util.Locale;
-import java.util.Set;
 import java.util.TimeZone;
 import lockstep.protocol.CallerLocale;
 
 /** A root of a call: the default time zone and locales of this process, as of one moment. */
 final class LocaleRoot {
-  /** The built-in functions that depend on a default, besides those that print. */
-  private static final Set<String> CASE_FUNCTIONS =
-      Set.of("clojure.string/capitalize", "clojure.string/lower-case", "clojure.string/upper-case");
-
   private static volatile LocaleRoot latest = new LocaleRoot(readDefaults());
 
   private final CallerLocale defaults;
@@ -28,10 +23,6 @@ final class LocaleRoot {
       latest = root;
     }
     return root;
-  }
-
-  static boolean isCaseFunction(String qualifiedName) {
-    return CASE_FUNCTIONS.contains(qualifiedName);
   }
 
   private static CallerLocale readDefaults() {

@@ -31,7 +31,6 @@ public final class IncompatibleRecordException extends MalformedDataException {
   }
 
   static IncompatibleRecordException forMergedKeys() {
-    return forDecoding(
-        "two of its keys are equal in this version of their record class");
+    return forDecoding("two of its keys are equal in this version of their record class");
   }
 }

@@ -273,10 +273,7 @@ final class RecordType {
       return createStoredVersion(reader, stored, entries, extensions).markUnusableKey();
     }
     RecordType type = resolved.type();
-    Object record =
-        type == null
-            ? null
-            : type.convertRecord(reader, stored, entries, extensions);
+    Object record = type == null ? null : type.convertRecord(reader, stored, entries, extensions);
     if (type != null && type.isJavaRecord) {
       reader.onJavaRecord(stored.name(), entries, record);
     }

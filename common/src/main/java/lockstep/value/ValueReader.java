@@ -120,10 +120,10 @@ public class ValueReader {
   }
 
   /**
-   * Applies {@code decoder} to a reader from {@code readerFactory}, and again to a further reader if
-   * records that no writer has checked need their stored form. All of them become generic records
-   * if a constructor modifies a part of the value. Those in keys become {@link UnusableKeys} if the
-   * reader's classes cannot represent the keys of a map or a set.
+   * Applies {@code decoder} to a reader from {@code readerFactory}, and again to a further reader
+   * if records that no writer has checked need their stored form. All of them become generic
+   * records if a constructor modifies a part of the value. Those in keys become {@link
+   * UnusableKeys} if the reader's classes cannot represent the keys of a map or a set.
    */
   static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
       Supplier<R> readerFactory, Function<R, T> decoder) {
@@ -287,7 +287,7 @@ public class ValueReader {
     substituteCount++;
     String name = record.getDescriptor().name();
     if (record.isJavaRecord()
- && (holdsCode() || record.getDescriptor().hasFlag(RecordDescriptor.CHECKED))) {
+        && (holdsCode() || record.getDescriptor().hasFlag(RecordDescriptor.CHECKED))) {
       genericJavaRecordName = name;
     }
     if (holdsCode() && !genericLayouts.containsKey(name)) {

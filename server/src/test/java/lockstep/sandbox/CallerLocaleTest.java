@@ -13,6 +13,7 @@ import java.util.TimeZone;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluation;
 import lockstep.function.CapturedCall;
+import lockstep.handle.Procedure;
 import lockstep.handle.UpdateFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -28,9 +29,13 @@ class CallerLocaleTest {
   private final SandboxFixture sandbox = new SandboxFixture(SandboxFixture.UNTIMED_LIMITS);
 
   private static <T> T callAsClient(Supplier<T> action) {
+    return callInZone("Asia/Kathmandu", action);
+  }
+
+  private static <T> T callInZone(String zoneId, Supplier<T> action) {
     TimeZone zone = TimeZone.getDefault();
     Locale locale = Locale.getDefault();
-    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Kathmandu"));
+    TimeZone.setDefault(TimeZone.getTimeZone(zoneId));
     Locale.setDefault(Locale.forLanguageTag("tr-TR"));
     try {
       return action.get();
@@ -59,6 +64,14 @@ class CallerLocaleTest {
         "(fn [_] (.toUpperCase (identity \"title\")))",
         "#(format \"%.1f %s\" 1.5 %)",
         "#(.toString (identity %))",
+        "#(.toString ^Date %)",
+        "#(format \"%tH\" %)",
+        "#(format \"%1$tH\" (inst-ms %))",
+        "#(format \"%d%% %-30s %<tc %<h %3$tY %1$,05d%n\" 5 % LocalDate/EPOCH)",
+        "#(str (.append (StringBuffer.) ^Object %))",
+        "#(str (.insert (StringBuffer.) 0 ^Object %))",
+        "#(str (.insert (StringBuilder.) 0 ^Object %))",
+        "#(java.util.Objects/toString % \"none\")",
         "#(str (.atZone (.toInstant ^Date %) (ZoneId/systemDefault)))",
         "(fn [_] (.getZone (ZonedDateTime/now)))",
         "(fn [_] (.format (DateTimeFormatter/ofPattern \"MMMM\") LocalDate/EPOCH))",
@@ -82,6 +95,22 @@ class CallerLocaleTest {
         .isEqualTo(function.invoke(DATE.clone()));
   }
 
+  @Test
+  void stringFunctionThatConvertsItsArgumentUsesTheCallersZone() {
+    Object[] values =
+        Procedure.SWAP.toCallValues(
+            SandboxFixture.ATOM, new Object[] {compile("string/includes?"), "NPT"});
+    CapturedCall call = callAsClient(() -> SandboxFixture.ENCODER.encode(values));
+    assertThat(getResult(sandbox.evaluate(call, DATE))).isEqualTo(true);
+  }
+
+  @Test
+  void zoneWithAShortIdKeepsItsName() {
+    CapturedCall call = callInZone("EST", () -> encodeSwap(compile("str")));
+    assertThat(getResult(sandbox.evaluate(call, DATE)))
+        .isEqualTo(callInZone("EST", () -> DATE.clone().toString()));
+  }
+
   private void assertRefusedOnlyInAnotherZone(Object function) {
     CapturedCall call = callAsClient(() -> encodeSwap(function));
     assertThat(getFailure(sandbox.evaluate(call, DATE)).message()).contains("Asia/Kathmandu");
@@ -93,8 +122,8 @@ class CallerLocaleTest {
       strings = {
         "(fn [_] (Date. 124 0 1))",
         "(fn [_] (Timestamp/valueOf \"2024-01-01 00:00:00\"))",
-        "#(format \"%tH\" %)",
-        "#(format \"%1$tH\" (inst-ms %))",
+        "#(str (java.util.concurrent.atomic.AtomicReference. %))",
+        "#(ex-message (AssertionError. ^Object %))",
         "#(str (java.util.Optional/of %))",
         "#(format \"%s\" (java.util.ArrayList. [%]))"
       })

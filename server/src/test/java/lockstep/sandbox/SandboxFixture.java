@@ -46,7 +46,7 @@ final class SandboxFixture {
 
   static final ValueCodec CODEC = ENCODER.createValueCodec(TransactionRunner.HANDLE_RESOLVER);
 
-  private static final ReferenceHandle<?> ATOM =
+  static final ReferenceHandle<?> ATOM =
       (ReferenceHandle<?>)
           TransactionRunner.HANDLE_RESOLVER.resolveHandle(ObjectKind.ATOM, ObjectName.of("atom"));
 

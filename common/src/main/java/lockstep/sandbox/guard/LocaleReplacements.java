@@ -50,8 +50,7 @@ public final class LocaleReplacements {
   @Replacement(owners = STRING, method = "format")
   public static String formatText(
       @Nullable Locale locale, String format, @Nullable Object @Nullable [] arguments) {
-    return String.format(
-        locale, format, ZoneReplacements.convertFormatArguments(format, arguments));
+    return ZoneReplacements.formatText(locale, format, arguments);
   }
 
   @Replacement(owners = STRING, method = "formatted")

@@ -47,9 +47,34 @@ public final class RepeatableIdentity {
     return formatNullable(object);
   }
 
+  @Replacement(owners = "java.util.Objects", method = "toString")
+  public static @Nullable String convertToString(
+      @Nullable Object object, @Nullable String nullDefault) {
+    return object == null ? nullDefault : formatObject(object);
+  }
+
   @Replacement(owners = "java.lang.StringBuilder", method = "append")
   public static StringBuilder appendObject(StringBuilder builder, @Nullable Object object) {
     return builder.append(formatNullable(object));
+  }
+
+  @Replacement(owners = "java.lang.StringBuffer", method = "append")
+  @SuppressWarnings("JdkObsolete")
+  public static StringBuffer appendObject(StringBuffer buffer, @Nullable Object object) {
+    return buffer.append(formatNullable(object));
+  }
+
+  @Replacement(owners = "java.lang.StringBuilder", method = "insert")
+  public static StringBuilder insertObject(
+      StringBuilder builder, int offset, @Nullable Object object) {
+    return builder.insert(offset, formatNullable(object));
+  }
+
+  @Replacement(owners = "java.lang.StringBuffer", method = "insert")
+  @SuppressWarnings("JdkObsolete")
+  public static StringBuffer insertObject(
+      StringBuffer buffer, int offset, @Nullable Object object) {
+    return buffer.insert(offset, formatNullable(object));
   }
 
   @Replacement(owners = "java.util.Objects", method = "hash")

@@ -9,12 +9,17 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.GregorianCalendar;
+import java.util.List;
 import java.util.Locale;
+import java.util.MissingFormatArgumentException;
 import java.util.TimeZone;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lockstep.protocol.CallerLocale;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +33,9 @@ public final class ZoneReplacements {
   private static final String SQL_DATE = "java.sql.Date";
   private static final String TIME = "java.sql.Time";
   private static final String TIMESTAMP = "java.sql.Timestamp";
-  private static final Pattern DATE_CONVERSION = Pattern.compile("%[\\d$<-]*[tT]");
+  private static final Pattern FORMAT_SPECIFIER =
+      Pattern.compile(
+          "%(?:(?<index>[1-9]\\d{0,8})\\$)?(?<options>[-#+ ,(<.\\d]*)(?<conversion>[tT]?[a-zA-Z%])");
 
   private ZoneReplacements() {}
 
@@ -41,7 +48,11 @@ public final class ZoneReplacements {
   }
 
   private static TimeZone getTimeZone() {
-    return TimeZone.getTimeZone(getZone());
+    CallerLocale caller = RunEnvironment.getCurrent().getLocale();
+    // A ZoneId has no name for a short id such as EST, but it throws for an unknown id.
+    return caller != null && ZoneId.SHORT_IDS.containsKey(caller.timeZoneId())
+        ? TimeZone.getTimeZone(caller.timeZoneId())
+        : TimeZone.getTimeZone(getZone());
   }
 
   private static boolean hasOwnZone() {
@@ -80,11 +91,20 @@ public final class ZoneReplacements {
   }
 
   /** Accompanies each conversion of {@code value} to a string that the JDK performs. */
+  @Precheck(owners = "java.lang.AssertionError", methods = "<init>", isExactArity = true)
   public static void checkPrinted(@Nullable Object value) {
-    if (IdentityGuards.reachesObject(value, part -> part instanceof Date) && !hasOwnZone()) {
+    if (printsDate(value) && !hasOwnZone()) {
       throw refuseOperation(
-          "Printing a java.util.Date inside a Java collection, record or concatenation");
+          "Printing a java.util.Date inside a Java collection, record, concatenation or other JDK object");
     }
+  }
+
+  private static boolean printsDate(@Nullable Object value) {
+    return IdentityGuards.reachesObject(
+        value,
+        part ->
+            part instanceof Date
+                || (part instanceof AtomicReference<?> reference && printsDate(reference.get())));
   }
 
   /** Precedes the implicit {@code toString} of {@code record}. */
@@ -98,23 +118,51 @@ public final class ZoneReplacements {
     }
   }
 
-  /** Returns the {@code arguments} of {@link String#format} with each date as its text. */
-  static @Nullable Object @Nullable [] convertFormatArguments(
-      String format, @Nullable Object @Nullable [] arguments) {
-    if (arguments == null || hasOwnZone()) {
-      return arguments;
+  /** As {@link String#format}. Each specifier gets an argument of its own, in the caller's zone. */
+  static String formatText(
+      @Nullable Locale locale, String format, @Nullable Object @Nullable [] arguments) {
+    if (arguments == null
+        || Arrays.stream(arguments)
+            .noneMatch(value -> value instanceof Long || printsDate(value))) {
+      return String.format(locale, format, arguments);
     }
-    if (DATE_CONVERSION.matcher(format.replace("%%", "")).find()
-        && Arrays.stream(arguments)
-            .anyMatch(value -> value instanceof Date || value instanceof Long)) {
-      throw refuseOperation("Formatting a java.util.Date or a long with %t");
+    List<@Nullable Object> converted = new ArrayList<>();
+    StringBuilder sequentialFormat = new StringBuilder();
+    int index = -1;
+    int nextIndex = 0;
+    Matcher specifier = FORMAT_SPECIFIER.matcher(format);
+    while (specifier.find()) {
+      String conversion = specifier.group("conversion");
+      String options = specifier.group("options");
+      if (conversion.equals("%") || conversion.equals("n")) {
+        continue;
+      } else if (!options.contains("<")) {
+        String position = specifier.group("index");
+        index = position == null ? nextIndex++ : Integer.parseInt(position) - 1;
+      }
+      if (index < 0 || index >= arguments.length) {
+        throw new MissingFormatArgumentException(specifier.group());
+      }
+      converted.add(convertArgument(locale, conversion, arguments[index]));
+      specifier.appendReplacement(sequentialFormat, "%" + options.replace("<", "") + conversion);
     }
-    @Nullable Object[] converted =
-        Arrays.stream(arguments)
-            .map(value -> value instanceof Date date ? formatDate(date) : value)
-            .toArray();
-    Arrays.stream(converted).forEach(ZoneReplacements::checkPrinted);
-    return converted;
+    return String.format(
+        locale, specifier.appendTail(sequentialFormat).toString(), converted.toArray());
+  }
+
+  private static @Nullable Object convertArgument(
+      @Nullable Locale locale, String conversion, @Nullable Object argument) {
+    if (conversion.length() == 2 && (argument instanceof Date || argument instanceof Long)) {
+      Calendar calendar = Calendar.getInstance(getTimeZone(), locale == null ? Locale.US : locale);
+      calendar.setTimeInMillis(argument instanceof Date date ? date.getTime() : (Long) argument);
+      return calendar;
+    } else if (conversion.equalsIgnoreCase("s")) {
+      if (argument instanceof Date) {
+        return RepeatableIdentity.formatObject(argument);
+      }
+      checkPrinted(argument);
+    }
+    return argument;
   }
 
   /** Returns what the {@code toString} of {@code date} returns in the caller. */
