@@ -49,7 +49,8 @@ final class SeedRunner {
     }
     threads.shutdown();
     while (!threads.awaitTermination(PROGRESS_INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
-      progressOutput.accept(formatTotals());
+      progressOutput.accept(
+          formatTotals() + (failures.isEmpty() ? "" : "; failed seeds: " + failures.keySet()));
     }
     return failures;
   }

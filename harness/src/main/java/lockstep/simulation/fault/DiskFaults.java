@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import lockstep.checker.ViolationException;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
@@ -135,6 +136,45 @@ final class DiskFaults {
   }
 
   /**
+   * Rolls a disk back in place on a machine that stays up. The server must discard its files while
+   * it is cut off from all peers, so that only its host marker can tell it.
+   */
+  void rollBackDiskOnRunningHost() {
+    waitForRepair();
+    SimulatedServer target = context.selectServer();
+    SimulatedDisk.Image image = target.getDisk().captureImage();
+    context.scheduleBursts(observationDuration);
+    scheduler.runFor(observationDuration);
+    if (image.getLogSyncCount() == target.getDisk().getLogSyncCount()) {
+      return;
+    }
+    scheduler.runFor(observationDuration);
+    long incarnation = target.getIncarnation();
+    boolean isCrash = scheduler.drawBoolean(0.5);
+    if (isCrash) {
+      target.startOutage(/* isPowerLoss= */ false);
+    } else {
+      target.startCleanOutage();
+    }
+    recordDamage(target);
+    long duration = 4 * observationDuration;
+    context.recordServerFault(
+        duration, isCrash ? "crash" : "clean stop", restoreImage(target, image, true), target);
+    networkFaults.isolateServer(target, duration);
+    target.endOutage();
+    scheduler.runFor(observationDuration);
+    long deadline = scheduler.getTime() + duration - observationDuration;
+    context.cluster.waitForStatus(
+        target + " answers",
+        status -> target.getIncarnation() != incarnation || scheduler.getTime() > deadline);
+    if (target.getIncarnation() == incarnation) {
+      throw new ViolationException(
+          "durability", target + " kept a disk that was rolled back while its host stayed up");
+    }
+    context.endAllFaults();
+  }
+
+  /**
    * Rolls a disk back in place, to before writes that only a bare majority has. The other members
    * of that majority lose their memory and start last. The remaining servers missed the writes,
    * because they were stopped, paused or cut off.
@@ -239,10 +279,15 @@ final class DiskFaults {
     }
   }
 
-  private RollbackRoles drawRollbackRoles() {
+  /** Ends all faults, and runs the simulation until the cluster has repaired all damage. */
+  void waitForRepair() {
     context.endAllFaults();
     context.cluster.waitForStatus(
         "all damage is repaired", status -> status.isHealthy() && damagedServers.isEmpty());
+  }
+
+  private RollbackRoles drawRollbackRoles() {
+    waitForRepair();
     List<SimulatedServer> holders = new ArrayList<>(context.cluster.getServers());
     SimulatedServer target = holders.remove(scheduler.getRandom().nextInt(holders.size()));
     List<SimulatedServer> laggingServers = new ArrayList<>();
@@ -291,16 +336,21 @@ final class DiskFaults {
     if (!damagedServers.contains(server) && damagedServers.size() == maxDamagedCount) {
       return false;
     }
+    String stopKind = context.stopServerAtRandom(server);
+    recordDamage(server);
+    context.recordServerFault(duration, stopKind, damage.apply(server), server);
+    context.scheduleUndo(duration, server::endOutage);
+    return true;
+  }
+
+  /** Counts {@code server} as damaged until the cluster has repaired it. */
+  void recordDamage(SimulatedServer server) {
     if (damagedServers.isEmpty()) {
       scheduleRepairPoll(null);
     }
     damagedServers.add(server);
     lastDamageTime = scheduler.getTime();
-    String stopKind = context.stopServerAtRandom(server);
     server.recordDamage();
-    context.recordServerFault(duration, stopKind, damage.apply(server), server);
-    context.scheduleUndo(duration, server::endOutage);
-    return true;
   }
 
   /** Polls until the cluster is healthy twice in a row, and has committed that membership. */

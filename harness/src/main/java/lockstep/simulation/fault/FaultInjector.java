@@ -96,6 +96,8 @@ public final class FaultInjector {
       diskFaults.rollBackDiskUnobserved();
     } else if (scheduler.drawBoolean(0.2)) {
       diskFaults.rollBackRestart();
+    } else if (scheduler.drawBoolean(0.1)) {
+      diskFaults.rollBackDiskOnRunningHost();
     }
     ClusterProfile profile = context.cluster.getProfile();
     boolean isDetectionSlow = profile.shardOptions().timeouts().getFailureNanos() > 3 * SECOND;

@@ -89,12 +89,19 @@ final class ChannelActions {
     }
     int pollCount = context.isFinishing ? 0 : scheduler.getRandom().nextInt(noticeCount + 1);
     for (int count = 0; count < pollCount; count++) {
-      pollValue(channel);
+      // A poll that the shard has not applied leaves its notice.
+      startPoll(channel, () -> releaseNotices(channel, 1));
     }
     if (pollCount < noticeCount) {
+      releaseNotices(channel, noticeCount - pollCount);
+    }
+  }
+
+  private void releaseNotices(Channel channel, int noticeCount) {
+    if (!context.isClosing) {
       submitWithoutEffects(
           channel,
-          new Operation.ReduceNotices(channel.name(), noticeCount - pollCount),
+          new Operation.ReduceNotices(channel.name(), noticeCount),
           List.of(new Result.Done()),
           ClientCore.NO_TIMEOUT);
     }
@@ -299,13 +306,17 @@ final class ChannelActions {
   }
 
   void pollValue(Channel channel) {
+    startPoll(channel, () -> {});
+  }
+
+  private void startPoll(Channel channel, Runnable onFailure) {
     long id = context.history.takeId();
     long timeout = context.drawTimeout();
     context.pendingOperations.put(id, "a poll of " + channel.name());
-    context.core.poll(
-        channel.name(),
-        timeout,
-        createPollHandler(channel, timeout, delay -> context.finishOperation(id)));
+    Take poll =
+        new Take(channel, /* isPoll= */ true, timeout, delay -> context.finishOperation(id));
+    poll.onFailure = onFailure;
+    context.core.poll(channel.name(), timeout, poll);
   }
 
   /** {@code onEnd} gets the delay after which it is worth taking again. */
@@ -416,6 +427,7 @@ final class ChannelActions {
     private final boolean isPoll;
     private final long timeout;
     private final LongConsumer onEnd;
+    private Runnable onFailure = () -> {};
     private boolean isCancelled;
 
     Take(Channel channel, boolean isPoll, long timeout, LongConsumer onEnd) {
@@ -472,6 +484,7 @@ final class ChannelActions {
     @Override
     public void handleFailure(RequestFailure failure) {
       onEnd.accept(0);
+      onFailure.run();
       context.checkFailure(failure, timeout);
       if (context.isClosing || failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN) {
         recordFailure();
