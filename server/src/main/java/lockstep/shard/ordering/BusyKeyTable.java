@@ -22,11 +22,6 @@ public final class BusyKeyTable {
   private record Announcement(ObjectName name, int attemptCount, Affinity affinity, long nanos) {}
 
   private final Map<ObjectName, Announcement> announcements = new LinkedHashMap<>();
-  private long lastSweepNanos;
-
-  public BusyKeyTable(long nowNanos) {
-    lastSweepNanos = nowNanos;
-  }
 
   public void recordKeys(List<BusyKey> keys, long nowNanos) {
     for (BusyKey key : keys) {
@@ -75,9 +70,7 @@ public final class BusyKeyTable {
   }
 
   public void removeExpired(long nowNanos) {
-    if (nowNanos - lastSweepNanos >= KeyLoadTracker.REFRESH_INTERVAL_NANOS) {
-      lastSweepNanos = nowNanos;
-      announcements.values().removeIf(entry -> nowNanos - entry.nanos() > LIFETIME_NANOS);
-    }
+
+    announcements.values().removeIf(entry -> nowNanos - entry.nanos() > LIFETIME_NANOS);
   }
 }

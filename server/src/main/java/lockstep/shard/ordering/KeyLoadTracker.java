@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every announcement goes to all shards, so only changes are announced, and rare refreshes.
  */
 public final class KeyLoadTracker {
-  static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+  public static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long DECAY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 

@@ -43,7 +43,7 @@ public final class BackupDecisions {
       state.participant.withdrawClaim(claim.getCoordinator(), claim.getId());
     }
     for (Coordinator.WithheldResult result : List.copyOf(state.coordinator.getWithheldResults())) {
-      state.coordinator.revealResult(result.attemptId());
+      state.coordinator.completeWithheldRequest(result.attemptId());
     }
 
     state.links.clearLinks();

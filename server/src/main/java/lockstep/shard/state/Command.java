@@ -307,10 +307,10 @@ public sealed interface Command {
 
   /** Completes the request of an attempt whose puts are all in their channels. */
   @Tag(27)
-  record Reveal(long attemptId) implements Command {
+  record CompleteRequest(long attemptId) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.revealResult(attemptId);
+      state.coordinator.completeWithheldRequest(attemptId);
     }
   }
 

@@ -163,7 +163,7 @@ public final class Coordinator {
   }
 
   /** Completes the request of an attempt whose puts are all in their channels. */
-  public void revealResult(long attemptId) {
+  public void completeWithheldRequest(long attemptId) {
     WithheldResult withheld = requireNonNull(withheldResults.remove(attemptId), "withheld result");
     RequestId request = withheld.request();
     if (request.origin() == shard) {

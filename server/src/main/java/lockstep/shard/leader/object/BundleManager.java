@@ -76,11 +76,14 @@ public final class BundleManager {
 
   /** Postpones the eviction of a bundle, and returns whether it is installed. */
   public boolean markUsed(BundleId id) {
-    boolean isInstalled = isInstalled(id);
-    if (isInstalled) {
+    // A bundle that this term has used needs one lookup. Zero means that the map has no entry.
+    if (lastUseNanos.replace(id, term.context.nanoTime()) != 0) {
+      return true;
+    } else if (isInstalled(id)) {
       lastUseNanos.put(id, term.context.nanoTime());
+      return true;
     }
-    return isInstalled;
+    return false;
   }
 
   /** A bundle that this term has not used counts as used when it is first examined. */

@@ -27,7 +27,7 @@ public final class CoordinatorSelector {
   private final Term term;
   private final RankClock clock;
   private final KeyLoadTracker loads;
-  private final BusyKeyTable table;
+  private final BusyKeyTable table = new BusyKeyTable();
   private final IntPredicate isReachable;
 
   private boolean isAwaitingTable;
@@ -36,7 +36,8 @@ public final class CoordinatorSelector {
     this.term = term;
     this.clock = clock;
     loads = new KeyLoadTracker(term.shard, term.shardMap.shardCount(), term.context.nanoTime());
-    table = new BusyKeyTable(term.context.nanoTime());
+    term.timers.schedulePeriodically(
+        KeyLoadTracker.REFRESH_INTERVAL_NANOS, () -> table.removeExpired(term.context.nanoTime()));
     isReachable = term.context::isShardReachable;
     term.timers.createTimer(() -> isAwaitingTable = false).schedule(TABLE_TIMEOUT_NANOS);
     isAwaitingTable = claimTable.getHighestPosition() > 0 && term.shardMap.shardCount() > 1;
@@ -130,7 +131,6 @@ public final class CoordinatorSelector {
   public void handleTick() {
     long nowNanos = term.context.nanoTime();
 
-    table.removeExpired(nowNanos);
     List<BusyKey> keys =
         loads.update(
             nowNanos,

@@ -1,5 +1,6 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -326,18 +327,25 @@ public final class Sequencer implements Retransmitter.Sender {
 
   @Override
   public void retransmitMessages(Retransmitter.LossDetector detector) {
-    long intervalNanos = term.timeouts.getRetransmissionNanos();
-    for (Attempt attempt : copyAttempts()) {
-      for (Attempt.Part part : attempt.parts) {
-        if (part.values == null
-            && detector.isLost(
-                part.shard,
-                part.sentNanos
-                    + intervalNanos * (attempt.countReservedBytes() / BYTES_PER_REPEAT_INTERVAL))) {
-          sendProposal(attempt, part);
-        }
+    List<Attempt> lost = attempts.copyEntries();
+    lost.removeIf(attempt -> listLostParts(attempt, detector).isEmpty());
+    lost.sort(ID_ORDER);
+    lost.forEach(
+        attempt -> listLostParts(attempt, detector).forEach(part -> sendProposal(attempt, part)));
+  }
+
+  private List<Attempt.Part> listLostParts(Attempt attempt, Retransmitter.LossDetector detector) {
+    long delayNanos =
+        attempt.countReservedBytes()
+            / BYTES_PER_REPEAT_INTERVAL
+            * term.timeouts.getRetransmissionNanos();
+    List<Attempt.Part> parts = new ArrayList<>(0);
+    for (Attempt.Part part : attempt.parts) {
+      if (part.values == null && detector.isLost(part.shard, part.sentNanos + delayNanos)) {
+        parts.add(part);
       }
     }
+    return parts;
   }
 
   void measureLongestWait() {

@@ -13,7 +13,7 @@ import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Coordinator;
 import lockstep.shard.transaction.HeldPuts;
 
-/** Reveals the result of a transaction once all its puts are in their channels. */
+/** Completes the request of a transaction once all its puts are in their channels. */
 public final class WithheldResults implements HeldPuts.Listener, Retransmitter.Sender {
 
   /**
@@ -96,7 +96,7 @@ public final class WithheldResults implements HeldPuts.Listener, Retransmitter.S
       // Another shard appends only what has committed here, and reports only its own commits.
       boolean wasHeldHere = waiter.withheld.putPositions().contains(new LinkPosition(shard, 0));
       gateway.appendCompletion(
-          new Command.Reveal(attemptId), wasHeldHere ? null : waiter.withheld.request());
+          new Command.CompleteRequest(attemptId), wasHeldHere ? null : waiter.withheld.request());
     }
   }
 
