@@ -67,6 +67,13 @@ public final class ClientMemoryBudget {
 
     private final AtomicLong usedBytes;
     private final AtomicLongArray holderBytes;
+
+    /**
+     * What single holders use beyond the whole share, through callers that wait or values that grow
+     * when they are decoded. It is not taken from the reserve.
+     */
+    private final AtomicLong excessBytes;
+
     private final int holderIndex;
     private final long limitBytes;
     private final RequestFailure refusal;
@@ -74,6 +81,7 @@ public final class ClientMemoryBudget {
     private Share(long heapBytes, int divisor, String content, String remedy) {
       this.usedBytes = new AtomicLong();
       this.holderBytes = new AtomicLongArray(HOLDER_COUNTER_COUNT);
+      this.excessBytes = new AtomicLong();
       this.holderIndex = NO_HOLDER;
       this.limitBytes = heapBytes / divisor;
       this.refusal =
@@ -85,6 +93,7 @@ public final class ClientMemoryBudget {
     private Share(Share whole, int holderIndex) {
       this.usedBytes = whole.usedBytes;
       this.holderBytes = whole.holderBytes;
+      this.excessBytes = whole.excessBytes;
       this.holderIndex = holderIndex;
       this.limitBytes = whole.limitBytes;
       this.refusal = whole.refusal;
@@ -104,7 +113,12 @@ public final class ClientMemoryBudget {
     /** For a caller that changes the total later, in a batch. */
     public void addHolderUsage(long byteCount) {
       if (holderIndex != NO_HOLDER) {
-        holderBytes.addAndGet(holderIndex, byteCount);
+        long oldBytes = holderBytes.getAndAdd(holderIndex, byteCount);
+        long addedExcessBytes =
+            Math.max(oldBytes + byteCount, limitBytes) - Math.max(oldBytes, limitBytes);
+        if (addedExcessBytes != 0) {
+          excessBytes.addAndGet(addedExcessBytes);
+        }
       }
     }
 
@@ -127,7 +141,8 @@ public final class ClientMemoryBudget {
       if (holderIndex == NO_HOLDER || freeBytes >= limitBytes / RESERVE_DIVISOR) {
         return freeBytes;
       }
-      long reserveBytes = (freeBytes + limitBytes / 2) / RESERVE_DIVISOR;
+      long unreservedBytes = Math.max(freeBytes, limitBytes - usedBytes.get() + excessBytes.get());
+      long reserveBytes = (unreservedBytes + limitBytes / 2) / RESERVE_DIVISOR;
       return Math.max(freeBytes, reserveBytes - holderBytes.get(holderIndex));
     }
 

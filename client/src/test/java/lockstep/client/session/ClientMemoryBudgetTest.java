@@ -30,6 +30,22 @@ class ClientMemoryBudgetTest {
     assertThat(fillShare(0)).isZero();
   }
 
+  /** Its callers wait and so may use twice the share, or its values grow when they are decoded. */
+  @Test
+  void holderThatExceedsTheShareLeavesTheReserveToOthers() {
+    ClientMemoryBudget.Share largeHolder = share.forHolder(ObjectName.of("large"));
+    largeHolder.addUsage(5 * SHARE_BYTES);
+
+    assertThat(largeHolder.findRefusal()).isNotNull();
+    assertThat(largeHolder.findRefusalOfWaitingCaller()).isNotNull();
+    assertThat(fillShare(0)).isPositive();
+    largeHolder.addUsage(-4 * SHARE_BYTES);
+    for (int index = 1; index < 10_000; index++) {
+      fillShare(index);
+    }
+    assertThat(share.getUsedBytes()).isLessThanOrEqualTo(SHARE_BYTES * 3 / 2);
+  }
+
   @Test
   void anyNumberOfHoldersStaysWithinTheReserve() {
     for (int index = 0; index < 10_000; index++) {
