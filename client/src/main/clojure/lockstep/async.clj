@@ -235,7 +235,8 @@
   CompletionStage ends when that does. One that returns a channel, as of a go block, has failed.
 
   Returns a Closeable. Closing stops taking and waits for the running handlers, for at most the
-  client's timeout. The consumer also ends when the channel is closed and drained.
+  client's timeout, which :on-error is then told. The consumer also ends when the channel is closed
+  and drained.
 
   Options:
     :concurrency     values handled at once (default 1)

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.ConsumerOptions;
+import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
 import lockstep.project.ClojureProcess;
 import lockstep.protocol.ChannelBuffer;
@@ -55,22 +56,53 @@ class WorkerProcessTest {
             .formatted(prelude, cluster.getServerList(), program));
   }
 
+  /** The stage ends only after close has returned, so no speed of the machine changes the order. */
   @Test
   void stageOnAnotherExecutorCanCloseItsConsumer() throws Exception {
-    openChannel(client, "stop").put("stop");
+    RemoteChannel<Object> channel = openChannel(client, "stop");
+    channel.put("stop");
 
     String output =
         runWorker(
             "",
             """
             (let [consumer (java.util.concurrent.CompletableFuture.)
+                  error (promise)
                   close (reify java.util.function.Consumer (accept [_ result] (.close result)))]
-              (.complete consumer (lsa/consume (open-channel "stop") (fn [_] (.thenAcceptAsync consumer close))))
-              (println "completion" (deref (.getCompletion @consumer) 60000 :timeout))
+              (.complete consumer (lsa/consume (open-channel "stop")
+                                               (fn [_] (.thenAcceptAsync consumer close))
+                                               {:on-error #(deliver error %)}))
+              (println "completion" @(.getCompletion @consumer) (ex-message @error))
+              (println "left" (retry-on-timeout #(mapv (lsa/get-stats (open-channel "stop")) [:buffered :delayed :held])))
               (System/exit 0))
             """);
 
-    assertThat(output).contains("completion nil");
+    assertThat(output)
+        .contains("completion nil", "timeout of 5000 ms with 1 handlers", "left [0 0 0]");
+  }
+
+  /** The handler has not ended when its session does, so an acknowledgement could lose the task. */
+  @Test
+  void valueIsDeliveredAgainIfTheFutureOfItsHandlerClosesTheClient() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "shutdown");
+    channel.put("stop");
+
+    String output =
+        runWorker(
+            "",
+            """
+            (let [[consumer error] (repeatedly promise)]
+              (deliver consumer (lsa/consume (open-channel "shutdown")
+                                             (fn [_] (future (.close @consumer) (.close client)))
+                                             {:on-error #(deliver error %)}))
+              (println "reported" (:type (ex-data @error)))
+              (System/exit 0))
+            """);
+
+    assertThat(output).contains("reported :lockstep/delivery-revoked");
+    Delivery<Object> redelivery = channel.take();
+    assertThat(redelivery.getValue()).isEqualTo("stop");
+    assertThat(redelivery.getDeliveryCount()).isEqualTo(2);
   }
 
   @ParameterizedTest

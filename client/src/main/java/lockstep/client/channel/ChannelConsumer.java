@@ -24,8 +24,9 @@ public interface ChannelConsumer extends Closeable {
   /**
    * Stops taking, and waits until the running handlers have ended and the shard has settled their
    * values, but for at most the client's timeout: a handler or a listener may itself be waiting for
-   * the caller. Handlers that still run then continue, and {@link #getCompletion} tells their end.
-   * A handler or a listener that calls this does not wait.
+   * the caller. Handlers that still run then continue, the error listener gets a {@link
+   * java.util.concurrent.TimeoutException}, and {@link #getCompletion} tells their end. A handler
+   * or a listener that calls this does not wait.
    */
   @Override
   void close();

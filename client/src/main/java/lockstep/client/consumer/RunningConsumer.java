@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.DeliverySource;
@@ -109,8 +110,27 @@ public final class RunningConsumer implements ChannelConsumer {
     }
     long deadlineNanos = System.nanoTime() + runtime.getTimeoutNanos();
     HandlerRun run = HandlerRun.findCurrent();
-    if (run == null || !processor.equals(run.processor) || awaitHandlerEnd(run, deadlineNanos)) {
-      Waits.awaitUninterruptibly(completion, deadlineNanos - System.nanoTime());
+    if ((run == null || !processor.equals(run.processor) || awaitHandlerEnd(run, deadlineNanos))
+        && !Waits.awaitUninterruptibly(completion, deadlineNanos - System.nanoTime())) {
+      reportRunningHandlers();
+    }
+  }
+
+  /**
+   * The caller of {@link #close} neither throws nor runs the listener. It may be a shutdown hook,
+   * which an uncaught exception handler or a listener that exits would block forever.
+   */
+  private synchronized void reportRunningHandlers() {
+    if (runningCount > 0) {
+      reportError(
+          new TimeoutException(
+              ("close of a consumer of %s returned after the client's timeout of %d ms with %d"
+                      + " handlers still running, whose values are delivered again if the client"
+                      + " closes first; to wait for them, call stop and wait for getCompletion")
+                  .formatted(
+                      source,
+                      TimeUnit.NANOSECONDS.toMillis(runtime.getTimeoutNanos()),
+                      runningCount)));
     }
   }
 
