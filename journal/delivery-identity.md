@@ -43,7 +43,12 @@ Waiting for the channel's value was rejected, because an exception would count a
 a foreign executor remained, and no list of such callers can be complete. So `close` has the client's timeout. The cost is that a longer handler can be cut off
 by the client's close, and its value delivered again; `getCompletion` waits without a limit.
 
+A close that gave up was at first silent. It cannot throw or call the error listener: in a shutdown hook, either can reach `System/exit` and block forever.
+So the listener gets the error on a thread of the consumer.
+
 ## Wrong guesses
 
+- Each occurrence of a marked object was first decoded as its own copy, since each had the right mark. But `(remove #{retained} deliveries)` then removed nothing,
+  and the transaction acknowledged the task that it meant to keep. A marked object now has a back reference number, as a mutable one has.
 - A promise channel was first recognized before the object's identity. A stale handle then turned the acknowledgement of a real delivery into nothing.
 - With the report of unmatched values gone, the requeue of an ended delivery on a full channel would have waited for room. It now fails at once.

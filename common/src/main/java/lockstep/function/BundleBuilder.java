@@ -330,7 +330,7 @@ final class BundleBuilder implements Reachability.Listener {
             }
 
             @Override
-            Integer addMarkedValue(Object value) {
+            int addMarkedValue(Object value) {
               return 0;
             }
 
@@ -374,8 +374,7 @@ final class BundleBuilder implements Reachability.Listener {
           queue.getPath(),
           () -> {
             queue.setLocation(() -> "");
-            throw new UnencodableValueException(
-                "this operation runs only in a client; call it outside ls/dosync and update functions");
+            throw new UnencodableValueException(ClientOnly.REFUSAL);
           });
       return;
     }
@@ -444,7 +443,7 @@ final class BundleBuilder implements Reachability.Listener {
     }
 
     @Override
-    Integer addMarkedValue(Object value) {
+    int addMarkedValue(Object value) {
       markedValues.add(value);
       return markedValues.size() - 1;
     }

@@ -418,8 +418,10 @@ public final class CallEncoder {
     }
 
     @Override
-    void onBackReference() {
-      areLargeCollectionsPlain &= !hasLargeCollection;
+    void onBackReference(Object value) {
+      // shouldMark has seen whether a large collection has a marked value.
+      areLargeCollectionsPlain &=
+          !hasLargeCollection || (marksDeliveredValues && identifiesDelivery(value));
     }
 
     private CapturedCall finishCall(
@@ -500,11 +502,15 @@ public final class CallEncoder {
     }
 
     @Override
-    @Nullable Integer addMarkedValue(Object value) {
-      if (!marksDeliveredValues && !(value instanceof DeliveryHandle)) {
-        return null;
-      }
-      areLargeCollectionsPlain &= !isInLargeCollection;
+    boolean shouldMark(Object value) {
+      boolean isMarked = marksDeliveredValues || value instanceof DeliveryHandle;
+      // A promoted collection shares no object with the rest of the call.
+      areLargeCollectionsPlain &= !isMarked || !isInLargeCollection;
+      return isMarked;
+    }
+
+    @Override
+    int addMarkedValue(Object value) {
       markedValues.add(value);
       return markedValues.size() - 1;
     }

@@ -50,35 +50,47 @@ abstract class CaptureWriter extends FunctionWriter {
 
   abstract void onBuiltInVar(Var var, Keyword name);
 
-  /**
-   * Receives a {@link DeliveryHandle} or one of the {@link DeliveredValues}. Returns its {@link
-   * MarkedValue#index}, or null if it needs no mark.
-   */
-  abstract @Nullable Integer addMarkedValue(Object value);
+  /** Receives each occurrence of an object that {@link #identifiesDelivery}. */
+  boolean shouldMark(Object value) {
+    return true;
+  }
+
+  /** Returns the {@link MarkedValue#index} of {@code value}. */
+  abstract int addMarkedValue(Object value);
+
+  /** Returns whether {@code value} is a {@link DeliveryHandle} or in {@link DeliveredValues}. */
+  static boolean identifiesDelivery(Object value) {
+    return !(value instanceof Keyword)
+        && (value instanceof DeliveryHandle || DeliveredValues.findLease(value) != null);
+  }
+
+  /** Makes {@link #writeComposite} receive a marked number or string too. */
+  private record MarkedOccurrence(Object value) {}
 
   @Override
   public final void writeValue(@Nullable Object value) {
-    boolean identifiesDelivery =
-        value != null
-            && !(value instanceof Keyword)
-            && (value instanceof DeliveryHandle || DeliveredValues.findLease(value) != null);
-    Integer markIndex = value != null && identifiesDelivery ? addMarkedValue(value) : null;
-    if (value != null && markIndex != null) {
-      super.writeValue(new MarkedValue(markIndex, value));
+    if (value != null && identifiesDelivery(value) && shouldMark(value)) {
+      super.writeValue(new MarkedOccurrence(value));
     } else {
       super.writeValue(
           value instanceof PersistentHashMap map ? ClientVars.removeBindings(map) : value);
     }
   }
 
-  private void writeMarkedValue(MarkedValue marked) {
-    if (marked.object() instanceof DeliveryHandle<?> delivery) {
-      output.writeHeader(CodeTags.MARKED_VALUE, 2L * marked.index() + 1);
+  /** All occurrences decode as one object, because only identity tells equal deliveries apart. */
+  private void writeMarkedValue(Object value) {
+    if (writeReference(value)) {
+      return;
+    }
+    long header = 2L * addMarkedValue(value);
+    if (value instanceof DeliveryHandle<?> delivery) {
+      output.writeHeader(CodeTags.MARKED_VALUE, header + 1);
       writeValue(delivery.getValue());
     } else {
-      output.writeHeader(CodeTags.MARKED_VALUE, 2L * marked.index());
-      super.writeValue(marked.object());
+      output.writeHeader(CodeTags.MARKED_VALUE, header);
+      super.writeValue(value);
     }
+    assignNumber(value);
   }
 
   @Override
@@ -173,8 +185,8 @@ abstract class CaptureWriter extends FunctionWriter {
 
   @Override
   protected void writeComposite(Object value) {
-    if (value instanceof MarkedValue marked) {
-      writeMarkedValue(marked);
+    if (value instanceof MarkedOccurrence occurrence) {
+      writeMarkedValue(occurrence.value());
       return;
     }
     int start = handles.size();

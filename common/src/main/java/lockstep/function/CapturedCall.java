@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param unlistedHandles one handle from each such collection
  * @param stores the clients that the call captures or reaches through Vars, and those of the
  *     handles in such collections
- * @param markedValues each occurrence of an object that identifies a delivery in the payload of a
- *     transaction, at any depth
+ * @param markedValues each object that identifies a delivery in the payload of a transaction, at
+ *     any depth
  * @param bundledMarkedValues the same for the Vars, static fields and collections in the bundle
  * @param settableVars as in {@link DecodedCall}
  * @param requestedClasses see {@link CallEncoder#acceptClassRequest}

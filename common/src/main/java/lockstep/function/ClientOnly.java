@@ -11,4 +11,7 @@ import java.lang.annotation.Target;
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
-public @interface ClientOnly {}
+public @interface ClientOnly {
+  String REFUSAL =
+      "this operation runs only in a client; call it outside ls/dosync and update functions";
+}

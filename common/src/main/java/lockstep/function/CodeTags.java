@@ -27,7 +27,8 @@ final class CodeTags {
 
   /**
    * An object that identifies a delivery: twice its {@link MarkedValue#index}, plus 1 for a {@link
-   * lockstep.handle.DeliveryHandle}, and then the delivered value.
+   * lockstep.handle.DeliveryHandle}, and then the delivered value. It gets a {@link
+   * #BACK_REFERENCE} number once it is complete.
    */
   static final int MARKED_VALUE = DEFINITION - 3;
 

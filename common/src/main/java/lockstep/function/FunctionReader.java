@@ -227,6 +227,7 @@ final class FunctionReader extends ValueReader {
     } else {
       markedValues = appendElement(markedValues, marked);
     }
+    instances = appendElement(instances, marked.object());
     return marked.object();
   }
 

@@ -65,7 +65,7 @@ abstract class FunctionWriter extends ValueWriter {
   void onBundleReference(Object value) {}
 
   /** Is called for each further occurrence of an object with identity. */
-  void onBackReference() {}
+  void onBackReference(Object value) {}
 
   /** Returns the objects with identity written so far, with their back reference numbers. */
   final Map<Object, Integer> getInstanceNumbers() {
@@ -73,11 +73,11 @@ abstract class FunctionWriter extends ValueWriter {
   }
 
   /** Returns false, having written nothing, unless the bundle or this output has {@code value}. */
-  private boolean writeReference(Object value) {
+  final boolean writeReference(Object value) {
     Integer number = getInstanceNumbers().get(value);
     if (number != null) {
       output.writeHeader(CodeTags.BACK_REFERENCE, number);
-      onBackReference();
+      onBackReference(value);
       return true;
     }
     ObjectLocation location = findLocation(value);
@@ -89,7 +89,7 @@ abstract class FunctionWriter extends ValueWriter {
     return location != null;
   }
 
-  private void assignNumber(Object value) {
+  final void assignNumber(Object value) {
     if (instanceNumbers == null) {
       instanceNumbers = new IdentityHashMap<>(4);
     }

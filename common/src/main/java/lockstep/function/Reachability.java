@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import lockstep.handle.DeliveryHandle;
 import lockstep.value.UnencodableValueException;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -151,6 +152,11 @@ final class Reachability {
       return;
     } else if (BuiltIns.isBuiltInClass(type)) {
       return;
+    } else if (DeliveryHandle.class.isAssignableFrom(type)) {
+      throw new UnencodableValueException(
+          ClientOnly.REFUSAL
+              + ". To pass a Delivery to acknowledge or isHeld there, declare it as"
+              + " lockstep.handle.DeliveryHandle");
     }
     ReachedClass reached = reachClass(type);
     if (reached.isUsedAsType) {

@@ -1,7 +1,7 @@
 (ns lockstep.function.promotion-test
   (:require [clojure.test :refer [deftest is testing]]
             [lockstep.function.support :refer [client-codec encode-call run-shipped swap-bytes]])
-  (:import (lockstep.function CapturedCall TestServer)))
+  (:import (lockstep.function CapturedCall DeliveredValues TestServer)))
 
 (set! *warn-on-reflection* true)
 
@@ -44,10 +44,18 @@
     (is (< (alength (swap-bytes (.encode client-codec [1 2]) sort-rows)) 20000))
     (is (= [(table 2) (table 1) "a"] (seq (conj (run-shipped sort-rows [1 2]) "a"))))))
 
-(deftest argument-that-is-also-captured-is-sent-once
+(deftest taken-argument-that-is-also-captured-is-sent-once
   (let [task {:text (apply str (repeat 1000 "x"))}
-        same-task? (fn [_ argument] (identical? task argument))]
-    (is (< (get-payload-size same-task? task) 1100))
-    (let [call (encode-call same-task? task)
-          [f argument] (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))]
-      (is (true? (f nil argument))))))
+        same-task? (fn [_ argument] (identical? task argument))
+        _ (DeliveredValues/addValue task :lease)
+        call (.encodeTransaction TestServer/ENCODER (object-array [same-task? task]) false)
+        [f argument] (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))]
+    (is (< (alength (.payload (.call call))) 1100))
+    (is (true? (f nil argument)))))
+
+(deftest taken-object-that-is-captured-twice-does-not-prevent-promotion
+  (let [task (hash-map :id 1)
+        _ (DeliveredValues/addValue task :lease)
+        values (object-array [(create-lookup {:table (create-table) :task task}) task])
+        get-size #(alength (.payload (.call (.encodeTransaction TestServer/ENCODER values false))))]
+    (is (< (last (repeatedly 100 get-size)) 100))))

@@ -150,6 +150,8 @@
     (doseq [[operation run-transaction] {"get-stats" #(ls/dosync (lsa/get-stats channel))
                                          "nack!" #(ls/dosync (lsa/nack! channel 1))
                                          "ack-async!" #(ls/dosync (lsa/ack-async! channel 1))
+                                         "delivery-count" #(ls/dosync (lsa/delivery-count channel 1))
+                                         "get-failure" #(ls/dosync (lsa/get-failure channel 1))
                                          "delete!" #(ls/dosync (lsa/delete! channel))
                                          "scan" #(ls/dosync (vec (ls/scan client "")))}]
       (is (thrown-with-msg? Exception

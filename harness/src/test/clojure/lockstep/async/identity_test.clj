@@ -104,6 +104,31 @@
                         channel-name)
         (is (= [:after-second nil] [(get-value (a/poll! channel)) (a/poll! channel)]))))))
 
+(def ^:private global-tasks nil)
+
+(defn- acknowledge-others! [channel tasks retained-task]
+  (doseq [task tasks :when (not (identical? task retained-task))]
+    (lsa/ack! channel task)))
+
+(deftest object-that-is-captured-twice-keeps-its-identity
+  (doseq [[value convert-port] [[{:id 1} identity] [7 identity] ["text" identity] [(byte-array 1) identity]
+                                [:tick lsa/deliveries] [{:id 1} lsa/deliveries]]
+          [label finish-others!]
+          {"in locals" (fn [channel tasks task] (ls/dosync (acknowledge-others! channel tasks task)))
+           "in a Var and a local" (fn [channel tasks task]
+                                    (with-redefs [global-tasks tasks]
+                                      (ls/dosync (acknowledge-others! channel global-tasks task))))
+           "in a collection that enough calls capture to promote it"
+           (fn [channel tasks task]
+             (let [padded (into tasks (range 10000))]
+               (dotimes [index 70]
+                 (ls/dosync (when (= 69 index) (acknowledge-others! channel (take 3 padded) task))))))}]
+    (testing [value label]
+      (let [channel (convert-port (open-channel value value value))
+            tasks (vec (repeatedly 3 #(take-value channel)))]
+        (finish-others! channel tasks (second tasks))
+        (is (= [false true false] (map #(lsa/held? channel %) tasks)))))))
+
 (defn- use-job [{:keys [channel tasks] :as job}]
   (mapv #(try (%) (catch clojure.lang.ExceptionInfo e (:type (ex-data e))))
         [#(lsa/held? channel (first tasks))

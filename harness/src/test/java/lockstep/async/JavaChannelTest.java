@@ -81,6 +81,21 @@ class JavaChannelTest {
   }
 
   @Test
+  void transactionThatNamesTheClassDeliveryIsRefused() throws Exception {
+    RemoteChannel<Object> channel = client.getChannels().openChannel("declared", BUFFER);
+    ChannelHandle handle = channel;
+    channel.put(true);
+    Delivery<Object> delivery = channel.take();
+    List<Delivery<Object>> batch = List.of(delivery);
+
+    assertThatThrownBy(() -> client.transact(() -> handle.isHeld(delivery)))
+        .hasMessageContaining("declare it as lockstep.handle.DeliveryHandle");
+    assertThatThrownBy(() -> client.transact(() -> handle.isHeld(batch.get(0).getValue())))
+        .hasMessageContaining("declare it as lockstep.handle.DeliveryHandle");
+    assertThat(delivery.isHeld()).isTrue();
+  }
+
+  @Test
   void withholdsValueForItsDelay() throws Exception {
     RemoteChannel<String> channel = client.getChannels().openChannel("delays", BUFFER);
     channel.put("late");
