@@ -38,6 +38,7 @@ Now the wrapper runs the call itself, as a `Selection`. Its lock belongs to a po
 - Local clauses are registered as they are reached. Probing them first without a handler is simpler, but `:priority` could then prefer a Lockstep value that was put after a local one.
 - A call that is locked by a poll of another shard passes its notice on. Keeping it would withhold the value from other clients for up to 30 s.
 - The lookahead is gone. An unordered call parks on all but two channels at once. An ordered call on *n* empty channels takes *n* round trips, where it took about three.
+  Overlapping them is not safe. If a process puts on the second channel and then takes from the first, core.async's `:default` finds one of the two values, but two overlapping probes can miss both.
 - `do-alts`, and an `alts!` that was direct-linked before `lockstep.async` loaded, are refused. Supporting them meant reading closures' fields and replacing a promise's latch.
 
 ## A wrong guess

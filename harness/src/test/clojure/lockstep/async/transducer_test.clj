@@ -4,8 +4,8 @@
             [clojure.test :refer [deftest is use-fixtures]]
             [lockstep.async :as lsa]
             [lockstep.async.fixtures
-             :refer [*client* *other-client* await-value catch-type create-name run-with-cluster
-                     take-value]])
+             :refer [*client* *other-client* await-value catch-type create-name park-alts
+                     run-with-cluster take-value]])
   (:import [java.io File]))
 
 (set! *warn-on-reflection* true)
@@ -52,6 +52,17 @@
       (is (thrown? IllegalArgumentException (put channel [1 nil])))
       (is (true? (a/offer! channel [:valid])))
       (is (= [:valid] (poll-all channel-name))))))
+
+(deftest alts-put-that-waits-during-a-close-is-delivered
+  (let [channel-name (create-name)
+        channel (doto (lsa/chan *client* channel-name 1 cat) (a/>!! [0]))
+        result (promise)]
+    (park-alts [[channel [1 2]]] #(deliver result (first %)))
+    ;; The clause submits its reservation before this round trip ends.
+    (lsa/get-stats channel)
+    (a/close! channel)
+    (is (= [0 1 2] (take-value (a/into [] (lsa/auto-ack (lsa/chan *other-client* channel-name))))))
+    (is (true? (await-value result)))))
 
 (deftest outputs-of-concurrent-puts-stay-adjacent
   (let [channel-name (create-name)

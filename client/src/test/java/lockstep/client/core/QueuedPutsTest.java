@@ -152,6 +152,22 @@ class QueuedPutsTest {
   }
 
   @Test
+  void pollThatPassesBlockedPutsFollowsATakeThatWaitsForTheResetOfDemand() {
+    queueOnePut();
+    client.take(CHANNEL, handler);
+    client.poll(CHANNEL, NO_TIMEOUT, handler);
+    assertThat(leader.drainOperations()).containsExactly(BARRIER);
+    leader.send(new ServerMessage.ChannelDrained(0, ScriptedCluster.SESSION_ID, CHANNEL, 1));
+    leader.reply(3, DONE);
+    assertThat(leader.drainOperations()).containsExactly(new Operation.CancelDemand(CHANNEL));
+    leader.reply(4, DONE);
+    leader.reply(6, DONE);
+    assertThat(leader.drainOperations())
+        .containsExactly(
+            new Operation.AddDemand(CHANNEL, 1, 1), BARRIER, new Operation.Poll(CHANNEL));
+  }
+
+  @Test
   void transactionFollowsATakeThatWaitsForTheResetOfDemand() {
     takeDuringResetOfDemand();
     assertThat(submitOperation(createTransaction(1, List.of(), List.of(CHANNEL)))).isEmpty();

@@ -179,6 +179,14 @@ class SelectionTest {
   }
 
   @Test
+  void pollThatTheShardRefusesPassesItsNoticeOn() {
+    leader.reply(parkTake(handler), NOTICE);
+    leader.reply(expectRequest(POLL), new Result.ShardUnreachable(1));
+    assertThat(leader.drainOperations()).containsExactly(RELEASE_NOTICE, AWAIT_NOTICE);
+    assertThat(handler.events).isEmpty();
+  }
+
+  @Test
   void laterCallGetsTheValueOfAStalledCall() {
     long notice = startStalledCall(new RecordingHandler());
     parkTake(handler);

@@ -432,11 +432,11 @@ public final class ChannelQueue implements Request.Holder {
    */
   private void passBlockedWrites(long number, Result barrierResult) {
     // If no write is under way, other full channels have taken the credit.
-    if (isPaused() || (parkedCount == 0 && pressureRefusal == null && !submittedWrites.isEmpty())) {
+    if (parkedCount == 0 && pressureRefusal == null && !submittedWrites.isEmpty()) {
       return;
     }
     Map.Entry<Long, Entry> next;
-    while ((next = passingEntries.firstEntry()) != null && next.getKey() <= number) {
+    while (!isPaused() && (next = passingEntries.firstEntry()) != null && next.getKey() <= number) {
       passingEntries.remove(next.getKey());
       Runnable action = next.getValue().action;
       if (action == null) {
@@ -446,8 +446,10 @@ public final class ChannelQueue implements Request.Holder {
         action.run();
       }
     }
-    removeFollowers(follower -> follower.passesBlockedPuts && follower.number <= number)
-        .forEach(follower -> follower.action.run());
+    if (!isPaused()) {
+      removeFollowers(follower -> follower.passesBlockedPuts && follower.number <= number)
+          .forEach(follower -> follower.action.run());
+    }
   }
 
   private void passWrite(ChannelWrite write, Result barrierResult) {
