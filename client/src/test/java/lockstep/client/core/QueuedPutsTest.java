@@ -154,14 +154,17 @@ class QueuedPutsTest {
   @Test
   void pollThatPassesBlockedPutsFollowsATakeThatWaitsForTheResetOfDemand() {
     queueOnePut();
+    // The take and the poll wait for barrier 3 of this call, and then share barrier 5.
+    submitOperation(new Operation.GetStatistics(CHANNEL));
     client.take(CHANNEL, handler);
     client.poll(CHANNEL, NO_TIMEOUT, handler);
-    assertThat(leader.drainOperations()).containsExactly(BARRIER);
-    leader.send(new ServerMessage.ChannelDrained(0, ScriptedCluster.SESSION_ID, CHANNEL, 1));
     leader.reply(3, DONE);
+    assertThat(leader.drainOperations()).hasSize(2).endsWith(BARRIER);
+    leader.send(new ServerMessage.ChannelDrained(0, ScriptedCluster.SESSION_ID, CHANNEL, 1));
+    leader.reply(5, DONE);
     assertThat(leader.drainOperations()).containsExactly(new Operation.CancelDemand(CHANNEL));
-    leader.reply(4, DONE);
     leader.reply(6, DONE);
+    leader.reply(8, DONE);
     assertThat(leader.drainOperations())
         .containsExactly(
             new Operation.AddDemand(CHANNEL, 1, 1), BARRIER, new Operation.Poll(CHANNEL));
