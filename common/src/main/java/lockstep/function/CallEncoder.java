@@ -27,6 +27,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
 import lockstep.value.CodeResolver;
+import lockstep.value.CollectionTraits;
 import lockstep.value.HandleResolver;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
@@ -539,7 +540,7 @@ public final class CallEncoder {
           value instanceof APersistentMap
               || value instanceof APersistentVector
               || value instanceof APersistentSet
-              || isImmutableJavaCollection(value);
+              || CollectionTraits.isImmutable(value);
       return isImmutable && RT.count(value) >= MIN_PROMOTED_ELEMENT_COUNT;
     }
 

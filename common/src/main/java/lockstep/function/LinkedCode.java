@@ -28,6 +28,7 @@ import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
 import lockstep.value.MissingClassError;
 import lockstep.value.RecordLayout;
+import lockstep.value.RecordReader;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueOutput;
@@ -236,7 +237,7 @@ final class LinkedCode implements CodeResolver {
     return encoded == null
         ? null
         : recordLayouts.computeIfAbsent(
-            name, unused -> RecordLayout.readLayout(new FunctionReader(encoded, this, false)));
+            name, unused -> RecordReader.readLayout(new FunctionReader(encoded, this, false)));
   }
 
   @Override

@@ -3,7 +3,7 @@ package lockstep.function;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.value.CodeResolver;
-import lockstep.value.RecordLayout;
+import lockstep.value.RecordWriter;
 
 /**
  * A root of a call: the layouts of the application's Clojure records, as of one moment. With them a
@@ -20,7 +20,7 @@ final class RecordLayouts {
         if (!isCompilerRecord(type)) {
           layouts.add(
               new Bundle.EncodedLayout(
-                  type.getName(), RecordLayout.encodeLayout(type, codeResolver)));
+                  type.getName(), RecordWriter.encodeLayout(type, codeResolver)));
         }
       } catch (RuntimeException | LinkageError e) {
         // No value can hold an instance of this class either, and it must not fail unrelated calls.

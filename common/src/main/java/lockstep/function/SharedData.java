@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import lockstep.value.CollectionViews;
-import lockstep.value.JavaCollections;
+import lockstep.value.CollectionTraits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class SharedData implements Predicate<Object> {
 
   SharedData(MutableData data) {
     objects = data.toIdentitySet();
-    objects.stream().filter(JavaCollections::isAccessOrdered).forEach(accessOrderedMaps::add);
+    objects.stream().filter(CollectionTraits::isAccessOrdered).forEach(accessOrderedMaps::add);
   }
 
   /** Returns the constants that a lookup changes, as an identity set. */

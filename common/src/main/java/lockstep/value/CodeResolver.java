@@ -28,7 +28,7 @@ public interface CodeResolver {
 
   /** Returns a constant of the application enum {@code typeName}, or null if it is absent. */
   default @Nullable Object findEnumConstant(String typeName, String name) {
-    return JavaValues.findEnum(findClass(typeName), name);
+    return Reflection.findEnum(findClass(typeName), name);
   }
 
   /**

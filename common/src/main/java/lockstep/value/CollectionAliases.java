@@ -23,7 +23,7 @@ final class CollectionAliases {
   /** Adds the first occurrence of {@code backing}, which {@code value} is or wraps. */
   @SuppressWarnings("ReferenceEquality")
   void addObject(Object value, Object backing) {
-    if (value != backing && !JavaCollections.hasIdentity(value)) {
+    if (value != backing && !CollectionTraits.hasIdentity(value)) {
       wrappedCollections.put(backing, false);
     }
     pendingObjects.add(backing);
@@ -38,7 +38,7 @@ final class CollectionAliases {
     Object root = CollectionViews.findRoot(object);
     // The views of a TreeSet refer only to its internal map.
     root = root instanceof TreeSet ? CollectionViews.findSource(root) : root;
-    if (root == null || ValueWriter.isImmutableJavaCollection(root)) {
+    if (root == null || CollectionTraits.isImmutable(root)) {
       return;
     }
     Object other = objectsByRoot.put(root, object);
@@ -52,7 +52,7 @@ final class CollectionAliases {
    * Each unmodifiable wrapper is a copy, unless the value also holds the modifiable collection.
    */
   boolean isSharedOccurrence(Object value, Object backing) {
-    if (!JavaCollections.hasIdentity(value)) {
+    if (!CollectionTraits.hasIdentity(value)) {
       return wrappedCollections.replace(backing, true) == null;
     } else if (Boolean.TRUE.equals(wrappedCollections.remove(backing))) {
       throw new UnencodableValueException(

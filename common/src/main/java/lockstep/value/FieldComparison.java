@@ -62,24 +62,24 @@ final class FieldComparison {
 
   @SuppressWarnings("ReferenceEquality")
   private boolean isCollectionCopy(Object original, Object copy) {
-    if (JavaCollections.findBackingCollection(copy) == original) {
+    if (CollectionTraits.findBackingCollection(copy) == original) {
       return true;
     }
     boolean isSameKind =
         original instanceof Map
             ? copy instanceof Map
             : copy instanceof Collection && (original instanceof Set) == (copy instanceof Set);
-    boolean wasSorted = JavaCollections.hasSortedKeys(original);
-    boolean isSorted = JavaCollections.hasSortedKeys(copy);
+    boolean wasSorted = CollectionTraits.hasSortedKeys(original);
+    boolean isSorted = CollectionTraits.hasSortedKeys(copy);
     if (!isSameKind || (wasSorted && !isSorted)) {
       return false;
     }
-    if (JavaCollections.hasIdentity(copy)) {
+    if (CollectionTraits.hasIdentity(copy)) {
       copyListener.accept(original);
     }
     Object[] originals = (Object[]) MutableSnapshot.copyContent(original);
     Object[] copies = (Object[]) MutableSnapshot.copyContent(copy);
-    boolean hasOwnOrder = JavaCollections.isHashOrdered(copy) || (isSorted && !wasSorted);
+    boolean hasOwnOrder = CollectionTraits.isHashOrdered(copy) || (isSorted && !wasSorted);
     return hasOwnOrder
         ? areCopiesByKey(originals, copies, copy instanceof Map)
         : areCopies(originals, copies);

@@ -17,10 +17,10 @@ sealed interface GenericEnumCollection {
   Collection<?> getKeys();
 
   default boolean hasOnlyConstants() {
-    String typeName = JavaValues.findEnumTypeName(getFirstConstant());
+    String typeName = UnresolvedEnum.findEnumTypeName(getFirstConstant());
     return getKeys().stream()
         .allMatch(
-            key -> typeName != null && Objects.equals(typeName, JavaValues.findEnumTypeName(key)));
+            key -> typeName != null && Objects.equals(typeName, UnresolvedEnum.findEnumTypeName(key)));
   }
 
   @SuppressWarnings("serial")

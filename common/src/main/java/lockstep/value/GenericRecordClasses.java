@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Defines a subclass of {@link GenericRecord} per record type, so that {@code class}, {@code
@@ -66,15 +68,15 @@ final class GenericRecordClasses {
 
   private GenericRecordClasses() {}
 
-  /** Returns an empty record whose class has the interfaces that {@code reader} can resolve. */
-  static GenericRecord getPrototype(RecordDescriptor descriptor, ValueReader reader) {
+  /** Returns an empty record whose class has the interfaces that {@code classFinder} finds. */
+  static GenericRecord getPrototype(RecordDescriptor descriptor, Function<String, @Nullable Class<?>> classFinder) {
     Class<?> owner = GenericRecord.class;
     List<Class<?>> interfaces = new ArrayList<>();
     for (String name : descriptor.interfaceNames()) {
-      Class<?> type = reader.findClass(name);
+      Class<?> type = classFinder.apply(name);
       if (type != null && canImplement(type) && !interfaces.contains(type)) {
         interfaces.add(type);
-        owner = JavaValues.isBuiltInName(name) ? owner : type;
+        owner = BuiltInClasses.isBuiltInName(name) ? owner : type;
       }
     }
     ClassKey key = new ClassKey(descriptor.name(), interfaces);

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The encodings of the collections of {@code java.util}. */
 @SuppressWarnings("JdkObsolete")
-public final class JavaCollections {
+final class JavaCollections {
   /** The ordinals are part of the wire and disk formats. */
   private enum Kind {
     LIST,
@@ -65,152 +65,20 @@ public final class JavaCollections {
   }
 
   private static final Kind[] KINDS = Kind.values();
-  private static final JdkField ACCESS_ORDER = JdkField.of(LinkedHashMap.class, "accessOrder");
-  private static final Class<?> SET_FROM_MAP =
-      Collections.newSetFromMap(new TreeMap<>()).getClass();
-  private static final Class<?> IDENTITY_KEY_SET = new IdentityHashMap<>().keySet().getClass();
   private static final JdkField ENUM_MAP_TYPE = JdkField.of(EnumMap.class, "keyType");
-
-  /** The field of a wrapper of {@link Collections} that holds the wrapped collection. */
-  private static final ClassValue<Optional<JdkField>> WRAPPED_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<JdkField> computeValue(Class<?> type) {
-          String name = type.getName();
-          if (name.matches(
-              "java\\.util\\.Collections\\$(Checked|Synchronized|Unmodifiable)(Collection|Map)")) {
-            return Optional.of(JdkField.of(type, name.endsWith("Map") ? "m" : "c"));
-          }
-          return name.startsWith("java.util.Collections$")
-              ? get(type.getSuperclass())
-              : Optional.empty();
-        }
-      };
 
   private JavaCollections() {}
 
-  /**
-   * Returns the collection whose kind, comparator and identity {@code collection} is encoded with:
-   * the innermost one that it wraps. It does not enter {@link Properties} with defaults, which the
-   * wrapper hides.
-   */
-  static Object findBackingCollection(Object collection) {
-    Object wrapped = findWrappedCollection(collection);
-    if (wrapped == null || !isSupported(wrapped.getClass())) {
-      return collection;
-    }
-    return hasDefaults(wrapped) ? collection : findBackingCollection(wrapped);
-  }
-
-  private static @Nullable Object findWrappedCollection(Object collection) {
-    return WRAPPED_FIELDS
-        .get(collection.getClass())
-        .map(field -> field.getValue(collection))
-        .orElse(null);
-  }
-
-  /** Returns the collection that looks up the keys of {@code collection}, even if unsupported. */
-  private static Object findLookupCollection(Object collection) {
-    Object wrapped =
-        SET_FROM_MAP.isInstance(collection)
-            ? CollectionViews.findSource(collection)
-            : findWrappedCollection(collection);
-    return wrapped == null ? collection : findLookupCollection(wrapped);
-  }
-
-  /**
-   * Refuses a view of an {@link IdentityHashMap}, whose copy would compare keys by {@code equals},
-   * unless no key can be added and each is equal only to itself.
-   */
-  private static void requireLookupByEquals(Object collection, Object lookupCollection) {
-    if (!(lookupCollection instanceof IdentityHashMap
-        || IDENTITY_KEY_SET.isInstance(lookupCollection))) {
-      return;
-    }
-    boolean canAddKeys = hasIdentity(collection) && !IDENTITY_KEY_SET.isInstance(lookupCollection);
-    Collection<?> keys =
-        collection instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) collection;
-    if (canAddKeys
-        || !keys.stream()
-            .allMatch(
-                key -> key instanceof Enum || key instanceof Keyword || key instanceof Class)) {
-      throw new UnencodableValueException(
-          "cannot encode a view of a java.util.IdentityHashMap; copy it into a collection that"
-              + " compares keys by equals");
-    }
-  }
-
-  /** Returns whether {@code collection} is a sorted map or set, or wraps one. */
-  static boolean hasSortedKeys(Object collection) {
-    return isSorted(findLookupCollection(collection));
-  }
-
-  /** Returns whether {@code collection} is a map or a set whose order is unspecified. */
-  static boolean isHashOrdered(Object collection) {
-    Object table = findLookupCollection(collection);
-    return (table instanceof Map || table instanceof Set)
-        && !(table instanceof LinkedHashMap || table instanceof LinkedHashSet || isSorted(table));
-  }
-
-  private static boolean hasDefaults(Object collection) {
-    return collection instanceof Properties properties
-        && !properties.keySet().containsAll(properties.stringPropertyNames());
-  }
-
-  private static boolean isSorted(Object collection) {
-    return collection instanceof SortedMap
-        || collection instanceof SortedSet
-        || findComparator(collection) != null;
-  }
-
-  /** Returns null if {@code collection} is unsorted, or ordered by {@code compareTo}. */
-  private static @Nullable Comparator<?> findComparator(Object collection) {
-    if (collection instanceof SortedMap<?, ?> map) {
-      return map.comparator();
-    } else if (collection instanceof PersistentTreeMap || collection instanceof PersistentTreeSet) {
-      // Another Sorted, such as a priority map, need not order its keys.
-      Comparator<?> comparator = ((Sorted) collection).comparator();
-      return RT.DEFAULT_COMPARATOR.equals(comparator)
-          ? (Comparator<?>) RT.var("clojure.core", "compare").getRawRoot()
-          : comparator;
-    }
-    return collection instanceof SortedSet<?> set ? set.comparator() : null;
-  }
-
-  static boolean isSupported(Class<?> type) {
-    if (GenericEnumCollection.class.isAssignableFrom(type)) {
-      return true;
-    }
-    return type.getPackageName().equals("java.util")
-        && type != IdentityHashMap.class
-        && type != WeakHashMap.class
-        && type != Hashtable.class
-        && type != SET_FROM_MAP
-        && Stream.of(List.class, Set.class, Map.class, ArrayDeque.class)
-            .anyMatch(supported -> supported.isAssignableFrom(type));
-  }
-
-  /** Returns false for a view or an unmodifiable collection, which decodes as a mutable copy. */
-  static boolean isMutable(Object collection) {
-    return collection instanceof GenericEnumCollection
-        || collection.getClass().getName().indexOf('$') < 0;
-  }
-
-  /** Returns whether two occurrences of {@code collection} must decode as one object. */
-  static boolean hasIdentity(Object collection) {
-    return isMutable(collection) || CollectionViews.isView(collection);
-  }
-
   static void writeCollection(ValueWriter writer, Object collection) {
-    if (!ValueWriter.isImmutableJavaCollection(collection)) {
+    if (!CollectionTraits.isImmutable(collection)) {
       writer.onMutableValue(collection);
     }
-    Object backing = findBackingCollection(collection);
-    Object lookupCollection = findLookupCollection(backing);
-    requireLookupByEquals(collection, lookupCollection);
-    Comparator<?> comparator = findComparator(lookupCollection);
+    Object backing = CollectionTraits.findBackingCollection(collection);
+    Object lookupCollection = CollectionTraits.findLookupCollection(backing);
+    CollectionTraits.requireLookupByEquals(collection, lookupCollection);
+    Comparator<?> comparator = CollectionTraits.findComparator(lookupCollection);
     Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
-    Kind kind = isSorted(lookupCollection) ? sortedKind : getKind(backing);
+    Kind kind = CollectionTraits.isSorted(lookupCollection) ? sortedKind : getKind(backing);
     UnusableKeys keys =
         UnusableKeys.findInstance(comparator, /* isJavaCollection= */ true, kind.isMap());
     if (keys != null) {
@@ -222,7 +90,7 @@ public final class JavaCollections {
       writer.writeComparator(comparator, backing);
     } else if (kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
       writer.writeValue(findEnumConstant(backing));
-    } else if (hasDefaults(backing)) {
+    } else if (CollectionTraits.hasDefaults(backing)) {
       throw new UnencodableValueException(
           "cannot encode java.util.Properties with defaults; copy them into it");
     }
@@ -235,12 +103,6 @@ public final class JavaCollections {
     }
   }
 
-  /** Returns whether a lookup changes the order of {@code collection}. */
-  public static boolean isAccessOrdered(Object collection) {
-    return collection instanceof LinkedHashMap
-        && (Boolean) ACCESS_ORDER.getRequiredValue(collection);
-  }
-
   private static Kind getKind(Object collection) {
     if (collection instanceof GenericEnumCollection generic && generic.hasOnlyConstants()) {
       return collection instanceof Map ? Kind.ENUM_MAP : Kind.ENUM_SET;
@@ -251,7 +113,7 @@ public final class JavaCollections {
     } else if (collection instanceof Properties) {
       return Kind.PROPERTIES;
     } else if (collection instanceof Map) {
-      return isAccessOrdered(collection) ? Kind.ACCESS_ORDERED_MAP : Kind.MAP;
+      return CollectionTraits.isAccessOrdered(collection) ? Kind.ACCESS_ORDERED_MAP : Kind.MAP;
     } else if (collection instanceof EnumSet) {
       return Kind.ENUM_SET;
     } else if (collection instanceof Set) {
@@ -374,7 +236,7 @@ public final class JavaCollections {
   private static Object createEnumCollection(
       ValueReader reader, Kind kind, @Nullable Object firstConstant, List<Object> values) {
     Class type = firstConstant instanceof Enum<?> member ? member.getDeclaringClass() : null;
-    if (firstConstant instanceof JavaValues.UnresolvedEnum unresolved) {
+    if (firstConstant instanceof UnresolvedEnum unresolved) {
       type = reader.findClass(unresolved.typeName());
     }
     boolean hasAllKeys = true;

@@ -17,69 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The encodings of Java arrays and enum constants. */
 final class JavaValues {
-  /** A constant of an enum that this process does not have. It re-encodes unchanged. */
-  @SuppressWarnings("ComparableType") // It may be compared with a resolved constant.
-  record UnresolvedEnum(String typeName, String name) implements Comparable<Object> {
-    @Override
-    public int compareTo(Object other) {
-      if (equals(other)) {
-        return 0;
-      }
-      throw new MissingClassError(typeName, "comparing the enum constant " + name);
-    }
-
-    @Override
-    public String toString() {
-      return name;
-    }
-  }
-
   private static final int MAX_ARRAY_DIMENSIONS = 16;
-
-  private static final Map<String, Class<?>> PRIMITIVE_TYPES =
-      Stream.<Class<?>>of(
-              boolean.class,
-              byte.class,
-              short.class,
-              char.class,
-              int.class,
-              long.class,
-              float.class,
-              double.class)
-          .collect(Collectors.toUnmodifiableMap(Class::getName, type -> type));
-
-  private static final Set<String> BUILT_IN_PACKAGES =
-      Set.of("clojure.lang", "clojure.core", "clojure.core.protocols", "lockstep.handle");
-
-  /** Holds only classes that exist, which bounds it. */
-  private static final Map<String, Class<?>> BUILT_IN_CLASSES =
-      new ConcurrentHashMap<>(PRIMITIVE_TYPES);
 
   /** The element type of each array that was decoded with {@code Object} elements instead. */
   private static final Map<Object, String> ORIGINAL_ELEMENT_TYPES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private JavaValues() {}
-
-  /** Returns whether {@code name} is in a package that every client and server has. */
-  static boolean isBuiltInName(String name) {
-    return name.startsWith("java.")
-        || BUILT_IN_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
-  }
-
-  /** Returns a primitive type, or a class of a built-in package without initializing it. */
-  static @Nullable Class<?> findBuiltInClass(String name) {
-    Class<?> type = BUILT_IN_CLASSES.get(name);
-    if (type == null && isBuiltInName(name)) {
-      try {
-        type = Class.forName(name, false, RT.class.getClassLoader());
-        BUILT_IN_CLASSES.put(name, type);
-      } catch (ClassNotFoundException | NoClassDefFoundError e) {
-        return null;
-      }
-    }
-    return type;
-  }
 
   static void writeArray(ValueWriter writer, Object array) {
     writer.onMutableValue(array);
@@ -114,7 +58,7 @@ final class JavaValues {
       case SEQ -> value instanceof LazySeq;
       case MAP_ENTRY -> value instanceof MapEntry;
       case VECTOR -> !(value instanceof APersistentVector.SubVector);
-      case JAVA_COLLECTION -> JavaCollections.isMutable(value);
+      case JAVA_COLLECTION -> CollectionTraits.isMutable(value);
       default -> true;
     };
   }
@@ -185,9 +129,9 @@ final class JavaValues {
   static Object readEnum(ValueReader reader) {
     String typeName = reader.readString();
     String name = reader.readString();
-    Class<?> type = findBuiltInClass(typeName);
+    Class<?> type = BuiltInClasses.findBuiltInClass(typeName);
     Object constant =
-        type == null ? reader.findApplicationEnumConstant(typeName, name) : findEnum(type, name);
+        type == null ? reader.findApplicationEnumConstant(typeName, name) : Reflection.findEnum(type, name);
     if (constant instanceof Enum) {
       return constant;
     }
@@ -196,24 +140,4 @@ final class JavaValues {
     return constant != null ? constant : new UnresolvedEnum(typeName, name);
   }
 
-  /** Returns the name of the enum of {@code value}, or null if it is no enum constant. */
-  static @Nullable String findEnumTypeName(@Nullable Object value) {
-    if (value instanceof Enum<?> constant) {
-      return constant.getDeclaringClass().getName();
-    }
-    return value instanceof UnresolvedEnum unresolved ? unresolved.typeName() : null;
-  }
-
-  /** Returns the constant {@code name} of {@code type}, or null if there is none. */
-  static @Nullable Object findEnum(@Nullable Class<?> type, String name) {
-    Object[] constants = type == null ? null : type.getEnumConstants();
-    if (constants != null) {
-      for (Object constant : constants) {
-        if (((Enum<?>) constant).name().equals(name)) {
-          return constant;
-        }
-      }
-    }
-    return null;
-  }
 }

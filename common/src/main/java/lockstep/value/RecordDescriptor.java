@@ -19,7 +19,7 @@ record RecordDescriptor(
   /** The record was stored with {@link Tags#UNDESCRIBED_RECORD}, which omits the two lists. */
   static final int INCOMPLETE = 4;
 
-  private static final int HAS_LISTS = 8;
+  static final int HAS_LISTS = 8;
 
   /**
    * Format versions 1 to 3 lack this flag. Each later Clojure record has it, and a Java record that
@@ -46,31 +46,4 @@ record RecordDescriptor(
         && interfaceNames.equals(other.interfaceNames);
   }
 
-  void writeDescriptor(ValueWriter writer) {
-    boolean hasLists = !typedKeys.isEmpty() || !interfaceNames.isEmpty();
-    writer.output.writeString(name);
-    writer.output.writeByte(hasLists ? flags | HAS_LISTS : flags);
-    if (hasLists) {
-      writer.writeList(typedKeys);
-      writer.writeList(interfaceNames);
-    }
-  }
-
-  static RecordDescriptor readDescriptor(ValueReader reader) {
-    String name = reader.readString();
-    int flags = reader.input.readByte();
-    return (flags & HAS_LISTS) == 0
-        ? new RecordDescriptor(name, flags, List.of(), List.of())
-        : new RecordDescriptor(
-            name,
-            flags & ~HAS_LISTS,
-            reader.readList(Keyword.class),
-            reader.readList(String.class));
-  }
-
-  static RecordDescriptor readIncompleteDescriptor(ValueReader reader) {
-    String name = reader.readString();
-    int flags = reader.readValue(Boolean.class) ? INCOMPLETE | OVERRIDES_TO_STRING : INCOMPLETE;
-    return new RecordDescriptor(name, flags, List.of(), List.of());
-  }
 }

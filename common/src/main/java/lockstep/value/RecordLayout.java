@@ -31,9 +31,9 @@ public final class RecordLayout {
   final Keyword[] keys;
 
   /** The zero of each primitive field, and null for any other. */
-  private final @Nullable Object[] defaultValues;
+  final @Nullable Object[] defaultValues;
 
-  private RecordLayout(
+  RecordLayout(
       RecordDescriptor descriptor, Keyword[] keys, @Nullable Object[] defaultValues) {
     this.descriptor = descriptor;
     this.keys = keys;
@@ -67,25 +67,6 @@ public final class RecordLayout {
     return value == null
         ? Object.class
         : MethodType.methodType(value.getClass()).unwrap().returnType();
-  }
-
-  /** Encodes the layout of the record class {@code type}. */
-  public static byte[] encodeLayout(Class<?> type, CodeResolver codeResolver) {
-    RecordLayout layout = RecordType.getLayout(type);
-    try (ValueOutput output = ValueOutput.open(Limits.MAX_VALUE_BYTES)) {
-      ValueWriter writer = new ValueWriter(output, codeResolver);
-      layout.descriptor.writeDescriptor(writer);
-      writer.writeList(Arrays.asList(layout.keys));
-      writer.writeElements(Arrays.asList(layout.defaultValues));
-      return output.toByteArray();
-    }
-  }
-
-  /** Reads the result of {@link #encodeLayout}. */
-  public static RecordLayout readLayout(ValueReader reader) {
-    RecordDescriptor descriptor = RecordDescriptor.readDescriptor(reader);
-    Keyword[] keys = reader.readList(Keyword.class).toArray(new Keyword[0]);
-    return new RecordLayout(descriptor, keys, reader.readValues(keys.length));
   }
 
   /**

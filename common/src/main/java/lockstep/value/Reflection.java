@@ -57,6 +57,19 @@ public final class Reflection {
     return getElement(slot, 0);
   }
 
+  /** Returns the constant {@code name} of {@code type}, or null if there is none. */
+  static @Nullable Object findEnum(@Nullable Class<?> type, String name) {
+    Object[] constants = type == null ? null : type.getEnumConstants();
+    if (constants != null) {
+      for (Object constant : constants) {
+        if (((Enum<?>) constant).name().equals(name)) {
+          return constant;
+        }
+      }
+    }
+    return null;
+  }
+
   static void setValue(Field field, Object instance, @Nullable Object value) {
     try {
       field.set(instance, value);

@@ -74,7 +74,7 @@ final class ScalarType<T> {
                 output.writeFixedLong(value.getMostSignificantBits());
                 output.writeFixedLong(value.getLeastSignificantBits());
               },
-              reader -> new UUID(reader.input.readFixedLong(), reader.input.readFixedLong())),
+              reader -> new UUID(reader.getInput().readFixedLong(), reader.getInput().readFixedLong())),
           asLong(Date.class, Date::getTime, Date::new),
           asPair(Instant.class, Instant::getEpochSecond, Instant::getNano, Instant::ofEpochSecond),
           asPair(Duration.class, Duration::getSeconds, Duration::getNano, Duration::ofSeconds),
@@ -107,7 +107,7 @@ final class ScalarType<T> {
               ScalarType::writePattern,
               reader ->
                   Pattern.compile(
-                      checkPatternLength(reader.readString()), reader.input.readVarInt())),
+                      checkPatternLength(reader.readString()), reader.getInput().readVarInt())),
           asText(URI.class, URI::create),
           asText(MathContext.class, MathContext::new),
           new ScalarType<>(
@@ -147,10 +147,10 @@ final class ScalarType<T> {
 
   private final Class<T> type;
   private final BiConsumer<ValueOutput, T> encoder;
-  private final Function<ValueReader, T> decoder;
+  private final Function<ScalarInput, T> decoder;
 
   private ScalarType(
-      Class<T> type, BiConsumer<ValueOutput, T> encoder, Function<ValueReader, T> decoder) {
+      Class<T> type, BiConsumer<ValueOutput, T> encoder, Function<ScalarInput, T> decoder) {
     this.type = type;
     this.encoder = encoder;
     this.decoder = decoder;
@@ -170,8 +170,8 @@ final class ScalarType<T> {
     encoder.accept(output, type.cast(value));
   }
 
-  static Object readScalar(ValueReader reader) {
-    int index = reader.input.readByte();
+  static Object readScalar(ScalarInput reader) {
+    int index = reader.getInput().readByte();
     if (index >= TYPES.size()) {
       throw new MalformedDataException("unknown scalar type " + index);
     }
@@ -218,8 +218,8 @@ final class ScalarType<T> {
     output.writeBytes(checkBitLength(value, MAX_INTEGER_BITS).toByteArray());
   }
 
-  private static BigInteger readInteger(ValueReader reader) {
-    return checkBitLength(new BigInteger(reader.input.readBytes()), MAX_INTEGER_BITS);
+  private static BigInteger readInteger(ScalarInput reader) {
+    return checkBitLength(new BigInteger(reader.getInput().readBytes()), MAX_INTEGER_BITS);
   }
 
   private static void writeDecimal(ValueOutput output, BigDecimal value) {
@@ -227,7 +227,7 @@ final class ScalarType<T> {
     output.writeSignedLong(value.scale());
   }
 
-  private static BigDecimal readDecimal(ValueReader reader) {
+  private static BigDecimal readDecimal(ScalarInput reader) {
     return new BigDecimal(
         checkBitLength(readInteger(reader), MAX_DECIMAL_BITS),
         Math.toIntExact(reader.readSignedLong()));
@@ -258,7 +258,7 @@ final class ScalarType<T> {
     writeInteger(output, value.denominator);
   }
 
-  private static Ratio readRatio(ValueReader reader) {
+  private static Ratio readRatio(ScalarInput reader) {
     Ratio ratio = new Ratio(readInteger(reader), readInteger(reader));
     if (ratio.denominator.signum() <= 0) {
       throw new IllegalArgumentException("the denominator is not positive");
@@ -287,12 +287,12 @@ final class ScalarType<T> {
     output.writeByte(format.isUpperCase() ? 1 : 0);
   }
 
-  private static HexFormat readHexFormat(ValueReader reader) {
+  private static HexFormat readHexFormat(ScalarInput reader) {
     HexFormat format =
         HexFormat.ofDelimiter(reader.readString())
             .withPrefix(reader.readString())
             .withSuffix(reader.readString());
-    return reader.input.readByte() == 0 ? format : format.withUpperCase();
+    return reader.getInput().readByte() == 0 ? format : format.withUpperCase();
   }
 
   private static void writeLocale(ValueOutput output, Locale locale) {

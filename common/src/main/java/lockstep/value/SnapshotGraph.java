@@ -77,7 +77,7 @@ final class SnapshotGraph {
         super.writeComposite(value);
         return;
       }
-      Object identity = JavaCollections.findBackingCollection(value);
+      Object identity = CollectionTraits.findBackingCollection(value);
       SnapshotGraph child = graphsByValue.get(identity);
       if (child == null) {
         SnapshotGraph parent = current;

@@ -76,7 +76,7 @@ enum ValueKind {
       return SYMBOL;
     } else if (type.isArray()) {
       return type == byte[].class ? BYTES : ARRAY;
-    } else if (Enum.class.isAssignableFrom(type) || type == JavaValues.UnresolvedEnum.class) {
+    } else if (Enum.class.isAssignableFrom(type) || type == UnresolvedEnum.class) {
       return ENUM;
     } else if (RecordType.isRecord(type)) {
       return RECORD;
@@ -92,7 +92,7 @@ enum ValueKind {
     } else if (type == Optional.class) {
       return OPTIONAL;
     }
-    return JavaCollections.isSupported(type) ? JAVA_COLLECTION : OTHER;
+    return CollectionTraits.isSupported(type) ? JAVA_COLLECTION : OTHER;
   }
 
   private static ValueKind classifyCollection(Class<?> type) {

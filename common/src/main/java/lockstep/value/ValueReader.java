@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes what {@link ValueWriter} wrote. Bad input throws {@link MalformedDataException}, after
  * allocating memory at most proportional to its size. Not thread-safe.
  */
-public class ValueReader {
+public class ValueReader implements ScalarInput {
   /** The first of the tags that {@link #readExtension} receives. */
   public static final int FIRST_EXTENSION_TAG = Tags.FIRST_EXTENSION;
 
@@ -90,7 +90,7 @@ public class ValueReader {
   private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
 
   private @Nullable String genericJavaRecordName;
-  private @Nullable List<RecordType.ResolvedType> recordTypes;
+  private @Nullable List<RecordReader.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
 
   /** The objects that {@link Tags#SHARED_OBJECT} can refer to, in order of completion. */
@@ -231,6 +231,12 @@ public class ValueReader {
     return elements;
   }
 
+  @Override
+  public final WireReader getInput() {
+    return input;
+  }
+
+  @Override
   public final String readString() {
     return readValue(String.class);
   }
@@ -264,12 +270,12 @@ public class ValueReader {
 
   /** See {@link CodeResolver#requestClass}. */
   protected void requestClass(String name) {
-    if (!JavaValues.isBuiltInName(name)) {
+    if (!BuiltInClasses.isBuiltInName(name)) {
       codeResolver.requestClass(name);
     }
   }
 
-  final List<RecordType.ResolvedType> getRecordTypes() {
+  final List<RecordReader.ResolvedType> getRecordTypes() {
     if (recordTypes == null) {
       recordTypes = new ArrayList<>(2);
     }
@@ -344,7 +350,7 @@ public class ValueReader {
   /** Returns the JDK or application class {@code name}, or null if it is absent. */
   final @Nullable Class<?> findClass(String name) {
     if (!name.equals(lastClassName)) {
-      Class<?> type = JavaValues.findBuiltInClass(name);
+      Class<?> type = BuiltInClasses.findBuiltInClass(name);
       lastClass = type != null ? type : findApplicationClass(name);
       lastClassName = name;
     }
@@ -415,8 +421,8 @@ public class ValueReader {
       case Tags.QUEUE -> appendAll(PersistentQueue.EMPTY, readElements());
       case Tags.SEQ -> requireType(Sequences.readSequence(this), ISeq.class);
       case Tags.LAZY_SEQ -> Sequences.readLazySequence(this);
-      case Tags.RECORD -> RecordType.readRecord(this);
-      case Tags.UNDESCRIBED_RECORD -> RecordType.readUndescribedRecord(this);
+      case Tags.RECORD -> RecordReader.readRecord(this);
+      case Tags.UNDESCRIBED_RECORD -> RecordReader.readUndescribedRecord(this);
       case Tags.EXCEPTION, Tags.FRAMELESS_EXCEPTION -> {
         countLargeObject();
         yield addSharedObject(
@@ -479,11 +485,6 @@ public class ValueReader {
     }
     onMutableValue(value);
     return value;
-  }
-
-  final long readSignedLong() {
-    long zigzag = input.readVarLong();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   /** Reads a count of items, and returns the number of values that they consist of. */

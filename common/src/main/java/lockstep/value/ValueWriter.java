@@ -146,12 +146,6 @@ public class ValueWriter {
   /** Receives each array, date and mutable Java collection. */
   protected void onMutableValue(Object value) {}
 
-  /** Returns whether {@code value} comes from {@code List.of}, {@code Map.copyOf} or the like. */
-  protected static boolean isImmutableJavaCollection(Object value) {
-    return (value instanceof AbstractCollection || value instanceof AbstractMap)
-        && value.getClass().getName().startsWith("java.util.ImmutableCollections$");
-  }
-
   /**
    * Returns whether {@code value} has an encoding as state, and code may well compare it by
    * identity.
@@ -159,7 +153,7 @@ public class ValueWriter {
   protected static boolean hasStateIdentity(Object value) {
     return switch (ValueKind.of(value.getClass())) {
       case RECORD, PATTERN, BYTES, ARRAY, EXCEPTION -> true;
-      case JAVA_COLLECTION -> JavaCollections.isMutable(value);
+      case JAVA_COLLECTION -> CollectionTraits.isMutable(value);
       case SCALAR -> value instanceof Date;
       default -> false;
     };
@@ -262,7 +256,7 @@ public class ValueWriter {
         writeEntry(((IMapEntry) value).key(), ((IMapEntry) value).val());
       }
       case SEQ -> Sequences.writeSequence(this, (ISeq) value);
-      case RECORD -> RecordType.writeRecord(this, value);
+      case RECORD -> RecordWriter.writeRecord(this, value);
       case ENUM -> JavaValues.writeEnum(this, value);
       case OPTIONAL -> {
         output.writeByte(Tags.OPTIONAL);
@@ -278,7 +272,7 @@ public class ValueWriter {
       sharedObjects = new SharedObjects();
     }
     Object identity =
-        kind == ValueKind.JAVA_COLLECTION ? JavaCollections.findBackingCollection(value) : value;
+        kind == ValueKind.JAVA_COLLECTION ? CollectionTraits.findBackingCollection(value) : value;
     int index = sharedObjects.findIndex(identity);
     if (index >= 0 && (kind != ValueKind.JAVA_COLLECTION || isSharedCollection(value, identity))) {
       output.writeHeader(Tags.SHARED_OBJECT, index);
@@ -304,7 +298,7 @@ public class ValueWriter {
     sharedObjects.addObject(identity);
     boolean canHaveView =
         kind == ValueKind.ARRAY
-            || (kind == ValueKind.JAVA_COLLECTION && JavaCollections.hasIdentity(identity));
+            || (kind == ValueKind.JAVA_COLLECTION && CollectionTraits.hasIdentity(identity));
     if (index < 0 && canHaveView && checksAliases()) {
       getAliases().addObject(value, identity);
     }
@@ -315,7 +309,7 @@ public class ValueWriter {
    * {@code backing} collection. Otherwise it decodes as a copy, as an immutable one does.
    */
   private boolean isSharedCollection(Object collection, Object backing) {
-    return JavaCollections.hasIdentity(backing)
+    return CollectionTraits.hasIdentity(backing)
         && getAliases().isSharedOccurrence(collection, backing);
   }
 
