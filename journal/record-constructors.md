@@ -42,5 +42,8 @@ comparator, `UnusableKeys`, throws. A tree is built without comparing, so iterat
 
 ## Limits
 
+A constructor of another version can change a key although no field was added. A sorted collection with a comparator at first trusted the stored order
+then, and lost lookups, so the fields of a record in such a key are compared in each decoding.
+
 A constructor that modifies an argument of an unchecked record turns all unchecked records of the value into generic ones, because the snapshots
 are compared once, at the end. A record that occurs twice is encoded twice, so one that clones an array is refused there.

@@ -5,8 +5,8 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import lockstep.value.CollectionViews;
 import lockstep.value.CollectionTraits;
+import lockstep.value.CollectionViews;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,18 +1,11 @@
 package lockstep.value;
 
-import clojure.lang.APersistentVector;
-import clojure.lang.LazySeq;
-import clojure.lang.MapEntry;
 import clojure.lang.RT;
-import java.lang.reflect.Array;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The classes that every client and server has. */
@@ -57,5 +50,4 @@ final class BuiltInClasses {
     }
     return type;
   }
-
 }

@@ -7,21 +7,14 @@ import clojure.lang.RT;
 import clojure.lang.Sorted;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
-import java.util.AbstractSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Hashtable;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,13 +22,9 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.Stack;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Vector;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
-import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the collections of {@code java.util}, also through their wrappers. */
@@ -187,5 +176,4 @@ public final class CollectionTraits {
     return collection instanceof LinkedHashMap
         && (Boolean) ACCESS_ORDER.getRequiredValue(collection);
   }
-
 }

@@ -33,6 +33,15 @@ final class FieldComparison {
     return -1;
   }
 
+  /** As {@link #findChangedIndex}, for the alternating keys and values of a stored record. */
+  int findChangedField(@Nullable Object[] entries, Record record) {
+    @Nullable Object[] arguments = new Object[entries.length / 2];
+    for (int index = 0; index < arguments.length; index++) {
+      arguments[index] = entries[2 * index + 1];
+    }
+    return findChangedIndex(arguments, RecordType.getFieldValues(record));
+  }
+
   private boolean areCopies(@Nullable Object[] originals, @Nullable Object[] copies) {
     return originals.length == copies.length && findChangedIndex(originals, copies) < 0;
   }

@@ -20,7 +20,8 @@ sealed interface GenericEnumCollection {
     String typeName = UnresolvedEnum.findEnumTypeName(getFirstConstant());
     return getKeys().stream()
         .allMatch(
-            key -> typeName != null && Objects.equals(typeName, UnresolvedEnum.findEnumTypeName(key)));
+            key ->
+                typeName != null && Objects.equals(typeName, UnresolvedEnum.findEnumTypeName(key)));
   }
 
   @SuppressWarnings("serial")

@@ -69,7 +69,8 @@ final class GenericRecordClasses {
   private GenericRecordClasses() {}
 
   /** Returns an empty record whose class has the interfaces that {@code classFinder} finds. */
-  static GenericRecord getPrototype(RecordDescriptor descriptor, Function<String, @Nullable Class<?>> classFinder) {
+  static GenericRecord getPrototype(
+      RecordDescriptor descriptor, Function<String, @Nullable Class<?>> classFinder) {
     Class<?> owner = GenericRecord.class;
     List<Class<?>> interfaces = new ArrayList<>();
     for (String name : descriptor.interfaceNames()) {

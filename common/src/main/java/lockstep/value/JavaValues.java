@@ -3,15 +3,10 @@ package lockstep.value;
 import clojure.lang.APersistentVector;
 import clojure.lang.LazySeq;
 import clojure.lang.MapEntry;
-import clojure.lang.RT;
 import java.lang.reflect.Array;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +126,9 @@ final class JavaValues {
     String name = reader.readString();
     Class<?> type = BuiltInClasses.findBuiltInClass(typeName);
     Object constant =
-        type == null ? reader.findApplicationEnumConstant(typeName, name) : Reflection.findEnum(type, name);
+        type == null
+            ? reader.findApplicationEnumConstant(typeName, name)
+            : Reflection.findEnum(type, name);
     if (constant instanceof Enum) {
       return constant;
     }
@@ -139,5 +136,4 @@ final class JavaValues {
     reader.substituteCount++;
     return constant != null ? constant : new UnresolvedEnum(typeName, name);
   }
-
 }

@@ -80,13 +80,9 @@ final class RecordChecker extends ValueReader {
     } else if (record == null) {
       throw createRefusal(name, "refuses the decoded fields. Make it accept its own result");
     }
-    @Nullable Object[] arguments = new Object[entries.length / 2];
-    for (int index = 0; index < arguments.length; index++) {
-      arguments[index] = entries[2 * index + 1];
-    }
     int changedIndex =
         new FieldComparison(original -> copiedObjects.put(original, name))
-            .findChangedIndex(arguments, RecordType.getFieldValues((Record) record));
+            .findChangedField(entries, (Record) record);
     if (changedIndex >= 0) {
       throw createRefusal(
           name,

@@ -45,5 +45,4 @@ record RecordDescriptor(
         && typedKeys.equals(other.typedKeys)
         && interfaceNames.equals(other.interfaceNames);
   }
-
 }

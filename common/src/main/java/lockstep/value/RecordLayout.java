@@ -6,9 +6,7 @@ import clojure.lang.PersistentArrayMap;
 import clojure.lang.RT;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
-import java.util.Arrays;
 import java.util.stream.Stream;
-import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +31,7 @@ public final class RecordLayout {
   /** The zero of each primitive field, and null for any other. */
   final @Nullable Object[] defaultValues;
 
-  RecordLayout(
-      RecordDescriptor descriptor, Keyword[] keys, @Nullable Object[] defaultValues) {
+  RecordLayout(RecordDescriptor descriptor, Keyword[] keys, @Nullable Object[] defaultValues) {
     this.descriptor = descriptor;
     this.keys = keys;
     this.defaultValues = defaultValues;

@@ -1,32 +1,14 @@
 package lockstep.value;
 
-import clojure.lang.IHashEq;
-import clojure.lang.IKeywordLookup;
-import clojure.lang.ILookup;
-import clojure.lang.IObj;
 import clojure.lang.IPersistentMap;
-import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
-import clojure.lang.RT;
-import clojure.lang.Symbol;
 import clojure.lang.Util;
-import java.io.Serializable;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import lockstep.protocol.Limits;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +50,10 @@ public final class RecordReader {
 
   private static RecordDescriptor readIncompleteDescriptor(ValueReader reader) {
     String name = reader.readString();
-    int flags = reader.readValue(Boolean.class) ? RecordDescriptor.INCOMPLETE | RecordDescriptor.OVERRIDES_TO_STRING : RecordDescriptor.INCOMPLETE;
+    int flags =
+        reader.readValue(Boolean.class)
+            ? RecordDescriptor.INCOMPLETE | RecordDescriptor.OVERRIDES_TO_STRING
+            : RecordDescriptor.INCOMPLETE;
     return new RecordDescriptor(name, flags, List.of(), List.of());
   }
 
@@ -89,8 +74,7 @@ public final class RecordReader {
 
   /** Reads {@link Tags#UNDESCRIBED_RECORD}. */
   static Object readUndescribedRecord(ValueReader reader) {
-    return readContent(
-        reader, resolveType(reader, readIncompleteDescriptor(reader)));
+    return readContent(reader, resolveType(reader, readIncompleteDescriptor(reader)));
   }
 
   private static ResolvedType resolveType(ValueReader reader, RecordDescriptor descriptor) {
@@ -184,14 +168,16 @@ public final class RecordReader {
   }
 
   /** As {@link #createRecord}, and registers the stored version if the result differs from it. */
-  private static @Nullable Object convertRecord(RecordType type, ValueReader reader,
+  private static @Nullable Object convertRecord(
+      RecordType type,
+      ValueReader reader,
       RecordDescriptor stored,
       @Nullable Object[] entries,
       @Nullable IPersistentMap extensions) {
     CodeResolver resolver = reader.codeResolver;
     long previousReadCount = type.isJavaRecord ? resolver.countClockAndRandomReads() : 0;
     Object record = createRecord(type, reader, stored, entries, extensions);
-    if (record == null || hasStoredFields(type, record, entries)) {
+    if (record == null || hasStoredFields(type, reader, record, entries)) {
       return record;
     }
     reader.convertedRecordCount++;
@@ -210,18 +196,26 @@ public final class RecordReader {
   }
 
   /**
-   * Returns false if a field of {@code record} was added, omitted, filled or given another type.
+   * Returns false if a field of {@code record} was added, omitted, filled or given another type,
+   * or in a sorted key changed in any way.
    */
-  private static boolean hasStoredFields(RecordType type, Object record, @Nullable Object[] entries) {
+  private static boolean hasStoredFields(
+      RecordType type, ValueReader reader, Object record, @Nullable Object[] entries) {
     boolean isSame = type.layout.hasSameKeysAndTypes(entries);
+    if (isSame && reader.isInSortedKey && record instanceof Record javaRecord) {
+      return new FieldComparison(unused -> {}).findChangedField(entries, javaRecord) < 0;
+    }
     for (int index = 0; type.isJavaRecord && isSame && index < type.keys.length; index++) {
-      isSame = entries[2 * index + 1] != null || Reflection.getValue(type.fields[index], record) == null;
+      isSame =
+          entries[2 * index + 1] != null || Reflection.getValue(type.fields[index], record) == null;
     }
     return isSame;
   }
 
   /** Returns null if this version of the class cannot hold the entries. */
-  private static @Nullable Object createRecord(RecordType type, ValueReader reader,
+  private static @Nullable Object createRecord(
+      RecordType type,
+      ValueReader reader,
       RecordDescriptor stored,
       @Nullable Object[] entries,
       @Nullable IPersistentMap extensions) {
@@ -253,7 +247,8 @@ public final class RecordReader {
       return null;
     } catch (InvocationTargetException e) {
       rethrowError(e);
-      if (IntStream.range(0, type.keys.length).allMatch(index -> type.layout.isFieldStored(index, entries))) {
+      if (IntStream.range(0, type.keys.length)
+          .allMatch(index -> type.layout.isFieldStored(index, entries))) {
         return null;
       }
       throw new MalformedDataException(
@@ -276,7 +271,9 @@ public final class RecordReader {
    * A record that no writer has checked may have a constructor that changes it in each decoding.
    * Returns null for such a record, so that its reader gets the stored fields as a generic one.
    */
-  private static @Nullable Object createJavaRecord(RecordType type, ValueReader reader,
+  private static @Nullable Object createJavaRecord(
+      RecordType type,
+      ValueReader reader,
       RecordDescriptor stored,
       @Nullable Object[] entries,
       @Nullable Object[] arguments)
@@ -312,7 +309,9 @@ public final class RecordReader {
     // Filling a field may convert the others from an older version, which is not repeated.
     try {
       Record repeated = (Record) type.constructor.newInstance(values);
-      return comparison.findChangedIndex(values, RecordType.getFieldValues(repeated)) < 0 ? record : null;
+      return comparison.findChangedIndex(values, RecordType.getFieldValues(repeated)) < 0
+          ? record
+          : null;
     } catch (InvocationTargetException e) {
       rethrowError(e);
       return null;

@@ -7,23 +7,16 @@ import clojure.lang.IObj;
 import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Keyword;
-import clojure.lang.PersistentArrayMap;
-import clojure.lang.RT;
 import clojure.lang.Symbol;
-import clojure.lang.Util;
 import java.io.Serializable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The fields and constructors of a Clojure or Java record class. */
@@ -147,5 +140,4 @@ final class RecordType {
     return IRecord.class.isAssignableFrom(type)
         || (type.isRecord() && type.getClassLoader() != null);
   }
-
 }

@@ -1,34 +1,10 @@
 package lockstep.value;
 
-import clojure.lang.IHashEq;
-import clojure.lang.IKeywordLookup;
 import clojure.lang.ILookup;
-import clojure.lang.IObj;
-import clojure.lang.IPersistentMap;
-import clojure.lang.IRecord;
-import clojure.lang.Keyword;
-import clojure.lang.PersistentArrayMap;
 import clojure.lang.RT;
-import clojure.lang.Symbol;
-import clojure.lang.Util;
-import java.io.Serializable;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import lockstep.protocol.Limits;
-import lockstep.wire.MalformedDataException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a Clojure or Java record as its {@link RecordDescriptor}, its declared fields and its
@@ -90,7 +66,8 @@ public final class RecordWriter {
   private static void writeDescriptor(ValueWriter writer, RecordDescriptor descriptor) {
     boolean hasLists = !descriptor.typedKeys().isEmpty() || !descriptor.interfaceNames().isEmpty();
     writer.output.writeString(descriptor.name());
-    writer.output.writeByte(hasLists ? descriptor.flags() | RecordDescriptor.HAS_LISTS : descriptor.flags());
+    writer.output.writeByte(
+        hasLists ? descriptor.flags() | RecordDescriptor.HAS_LISTS : descriptor.flags());
     if (hasLists) {
       writer.writeList(descriptor.typedKeys());
       writer.writeList(descriptor.interfaceNames());
@@ -108,5 +85,4 @@ public final class RecordWriter {
       return output.toByteArray();
     }
   }
-
 }

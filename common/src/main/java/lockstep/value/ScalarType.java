@@ -74,7 +74,8 @@ final class ScalarType<T> {
                 output.writeFixedLong(value.getMostSignificantBits());
                 output.writeFixedLong(value.getLeastSignificantBits());
               },
-              reader -> new UUID(reader.getInput().readFixedLong(), reader.getInput().readFixedLong())),
+              reader ->
+                  new UUID(reader.getInput().readFixedLong(), reader.getInput().readFixedLong())),
           asLong(Date.class, Date::getTime, Date::new),
           asPair(Instant.class, Instant::getEpochSecond, Instant::getNano, Instant::ofEpochSecond),
           asPair(Duration.class, Duration::getSeconds, Duration::getNano, Duration::ofSeconds),

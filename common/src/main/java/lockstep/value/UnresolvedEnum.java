@@ -2,22 +2,22 @@ package lockstep.value;
 
 import org.jspecify.annotations.Nullable;
 
-  /** A constant of an enum that this process does not have. It re-encodes unchanged. */
-  @SuppressWarnings("ComparableType") // It may be compared with a resolved constant.
-  record UnresolvedEnum(String typeName, String name) implements Comparable<Object> {
-    @Override
-    public int compareTo(Object other) {
-      if (equals(other)) {
-        return 0;
-      }
-      throw new MissingClassError(typeName, "comparing the enum constant " + name);
+/** A constant of an enum that this process does not have. It re-encodes unchanged. */
+@SuppressWarnings("ComparableType") // It may be compared with a resolved constant.
+record UnresolvedEnum(String typeName, String name) implements Comparable<Object> {
+  @Override
+  public int compareTo(Object other) {
+    if (equals(other)) {
+      return 0;
     }
+    throw new MissingClassError(typeName, "comparing the enum constant " + name);
+  }
 
-    @Override
-    public String toString() {
-      return name;
-    }
-  
+  @Override
+  public String toString() {
+    return name;
+  }
+
   /** Returns the name of the enum of {@code value}, or null if it is no enum constant. */
   static @Nullable String findEnumTypeName(@Nullable Object value) {
     if (value instanceof Enum<?> constant) {
@@ -25,5 +25,4 @@ import org.jspecify.annotations.Nullable;
     }
     return value instanceof UnresolvedEnum unresolved ? unresolved.typeName() : null;
   }
-
 }

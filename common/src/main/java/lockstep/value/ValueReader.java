@@ -702,14 +702,25 @@ public class ValueReader implements ScalarInput {
     @Nullable Object[] values = new Object[count];
     boolean wasInSortedKey = isInSortedKey;
     boolean hasConvertedKey = false;
+    boolean hasSubstituteKey = false;
     for (int index = 0; index < count; index++) {
       boolean isKey = !isMap || index % 2 == 0;
       int previousCount = convertedRecordCount;
+      int previousSubstituteCount = substituteCount;
       isInSortedKey = wasInSortedKey || isKey;
       values[index] = isKey ? readKey() : readValue();
       hasConvertedKey |= isKey && convertedRecordCount != previousCount;
+      hasSubstituteKey |= isKey && substituteCount != previousSubstituteCount;
     }
     isInSortedKey = wasInSortedKey;
+    // A comparator such as reverseOrder calls compareTo, which may differ in the reader's version.
+    hasConvertedKey |=
+        count > 0
+            && (values[0] instanceof Record || values[0] instanceof Enum)
+            && !hasSubstituteKey
+            && !holdsCode()
+            && comparator instanceof DecodedComparator decoded
+            && decoded.getStoredForm() == null;
     try {
       return hasConvertedKey && deferredTables == null && !hasUnusableKey(values, isMap)
           ? sortEntries(comparator, values, isMap)

@@ -17,8 +17,6 @@ import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Sorted;
 import clojure.lang.Symbol;
-import java.util.AbstractCollection;
-import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -299,6 +300,58 @@ class JavaRecordTest {
       assertThatThrownBy(() -> decodeAsNewVersion(bytes))
           .isInstanceOf(IncompatibleRecordException.class)
           .hasMessageContaining("two of its keys are equal");
+    }
+  }
+
+  @Test
+  void keysThatAnotherConstructorChangesAreSortedAgain() {
+    Set<OldRank> ranks = new TreeSet<>(Comparator.reverseOrder());
+    Collections.addAll(ranks, new OldRank(-3), new OldRank(1), new OldRank(2));
+    assertThat(decodeAsNewVersion(CODEC.encode(ranks)))
+        .hasToString(List.of(new NewRank(3), new NewRank(2), new NewRank(1)).toString());
+    ranks.add(new OldRank(3));
+    assertThatThrownBy(() -> decodeAsNewVersion(CODEC.encode(ranks)))
+        .hasMessageContaining("two of its keys are equal");
+  }
+
+  record OldGrade(int level) implements Comparable<OldGrade> {
+    @Override
+    public int compareTo(OldGrade other) {
+      return Integer.compare(level, other.level);
+    }
+  }
+
+  record NewGrade(int level) implements Comparable<NewGrade> {
+    @Override
+    public int compareTo(NewGrade other) {
+      return Integer.compare(other.level, level);
+    }
+  }
+
+  @Test
+  void builtInComparatorUsesTheReadersCompareTo() {
+    Set<OldGrade> grades = new TreeSet<>(Comparator.reverseOrder());
+    Collections.addAll(grades, new OldGrade(1), new OldGrade(2), new OldGrade(3));
+    Set<?> decoded = (Set<?>) decodeAsNewVersion(CODEC.encode(grades));
+    assertThat(decoded.contains(new NewGrade(1))).isTrue();
+    assertThat((Set<?>) decodeRenamed(CODEC.encode(grades), "$Old", "$Nil")).hasSize(3);
+  }
+
+  record OldRank(int level) implements Comparable<OldRank> {
+    @Override
+    public int compareTo(OldRank other) {
+      return Integer.compare(level, other.level);
+    }
+  }
+
+  record NewRank(int level) implements Comparable<NewRank> {
+    NewRank {
+      level = Math.abs(level);
+    }
+
+    @Override
+    public int compareTo(NewRank other) {
+      return Integer.compare(level, other.level);
     }
   }
 
