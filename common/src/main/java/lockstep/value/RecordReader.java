@@ -196,8 +196,8 @@ public final class RecordReader {
   }
 
   /**
-   * Returns false if a field of {@code record} was added, omitted, filled or given another type,
-   * or in a sorted key changed in any way.
+   * Returns false if a field of {@code record} was added, omitted, filled or given another type, or
+   * in a sorted key changed in any way.
    */
   private static boolean hasStoredFields(
       RecordType type, ValueReader reader, Object record, @Nullable Object[] entries) {
