@@ -26,5 +26,15 @@ The rate limits of the recovery guards are one comparison each, and a timer woul
 
 The largest cycle has 2 classes in `replica`, and 4 in `node`.
 
-The estimate of 1,000 fewer lines was wrong. Forwarding and five classes went, but the timer queue, the backoff, the thresholds, the assertions and the imports
-between twelve new packages added as much.
+`simulate contention --pattern=task --shards=8 --clients=8`, with ten seconds of 5,000 tasks, ran once before and once after the change.
+The collections are those of the whole simulator, with a serial young generation of 16 MiB and only the first compiler tier, so they count allocation.
+
+| Per task | Before | After |
+|---|---|---|
+| Link messages | 5.79 | 5.78 |
+| Log entries | 2.10 | 2.09 |
+| Log bytes | 587 | 585 |
+| Young collections in the run | 194 | 190 |
+
+The estimate of 1,000 fewer lines was wrong: the sources grew by about 380. The forwarding went, but the timer queue, the backoff,
+the thresholds and the assertions are new, and the imports between the new packages added about 190 lines.
