@@ -1,6 +1,6 @@
 # The structure of a shard's leader
 
-**Problem.** `shard.leader` was one package of 51 files. Most of its classes reached every replicated table through `LeaderLog`. A transaction's
+**Problem.** `shard.leader` was one package of about 50 files. Most of its classes reached every replicated table through `LeaderLog`. A transaction's
 state at its origin was its membership in six collections, four cycles ran through method references, and eight intervals repeated link
 messages. Followers derived the owner of each effect from its name, which keys that move cannot allow.
 
@@ -39,5 +39,5 @@ wait for a forwarded call was not needed, because the answered ping already show
 | Log bytes per task | 599.7 | 606.8 |
 | Allocation of the whole simulator for 12,000 tasks, without escape analysis | 662 MiB | 664 MiB |
 
-**Wrong guess.** The split was expected to remove 600 lines, and `shard` grew by about 440. Ten small classes were merged or deleted, but imports
+**Wrong guess.** The split was expected to remove 600 lines, and `shard` grew by about 440. Seven small classes were merged into others, but imports
 between packages, constructors that name their tables, the state type, the owners and the invariants added more.
