@@ -58,7 +58,7 @@ There are 300 worker clients with 40 handlers each. "Handlers busy" is the rate 
 | F. `$THREE $DELAY`, 20% steal | 2abbe07d | 27,958 | All | 9,113; 66; 73; 176 | 69% | Loop, 57 + 11% | 274 |
 | G. `$THREE $DELAY --concurrency 10` | 561af1db | 22,363 | All | 13,940; 28; 28; 46 | 69% | Loop, 56 + 6% | 311 |
 | H. `$THREE`, and a busy loop on each core | 0c168ccf | 19,868 | All | 23,830; 226; 64; 97 | 34% | Loop, 25 + 64% | 211 |
-| I. As H, with `--mode async --concurrency 160` | 0c168ccf | 17,167 | All | 17,830; 1,770; 116; 1,059 | 44% | Loop, 25 + 62% | 236 |
+| I. As H, with `--mode async --concurrency 160` | 0c168ccf | 17,167 | All | 17,830; 1,770; 116; 1,059 | 43% | Loop, 25 + 62% | 236 |
 
 H with `--concurrency 160` and blocking handlers gave no result: its threads exhausted the machine's limit on processes.
 
