@@ -129,6 +129,29 @@ class WorkerProcessTest {
   }
 
   @Test
+  void shutdownHookEndsAlthoughTheFailureToStartAThreadExits() throws Exception {
+    RemoteChannel<Object> channel = openChannel(client, "no-threads");
+    channel.put("task");
+
+    runWorker(
+        "",
+        """
+        (let [hook-added (promise)
+              factory (reify java.util.concurrent.ThreadFactory
+                        (newThread [_ _] (throw (OutOfMemoryError. "unable to create native thread"))))
+              _ (Thread/setDefaultUncaughtExceptionHandler
+                 (reify Thread$UncaughtExceptionHandler (uncaughtException [_ _ _] @hook-added (System/exit 0))))
+              consumer (lsa/consume (open-channel "no-threads") identity {:thread-factory factory})]
+          (.addShutdownHook (Runtime/getRuntime) (Thread. #(.close consumer)))
+          (deliver hook-added true)
+          (Thread/sleep 60000)
+          (.halt (Runtime/getRuntime) 1))
+        """);
+
+    assertThat(channel.take().getValue()).isEqualTo("task");
+  }
+
+  @Test
   void valueThatStopsItsWorkerBecomesADeadLetterAfterTheLastAttempt() throws Exception {
     RemoteChannel<Object> channel = openChannel(client, "fatal");
     RemoteChannel<Object> deadLetters = openChannel(client, "fatal-letters");

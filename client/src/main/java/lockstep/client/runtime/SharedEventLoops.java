@@ -45,6 +45,17 @@ public final class SharedEventLoops {
     return loop;
   }
 
+  /** Runs {@code task} without starting a thread: on a loop, or here if no client is open. */
+  static void executeOnAnyLoop(Runnable task) {
+    synchronized (SharedEventLoops.class) {
+      if (!CLIENT_COUNTS.isEmpty()) {
+        CLIENT_COUNTS.keySet().iterator().next().execute(task);
+        return;
+      }
+    }
+    task.run();
+  }
+
   public static void release(NettyEventLoop loop) {
     if (removeClient(loop)) {
       loop.close();

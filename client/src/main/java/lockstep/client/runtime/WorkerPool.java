@@ -130,7 +130,8 @@ public final class WorkerPool implements Executor {
       threadFactory.newThread(() -> new Worker().runTasks()).start();
     } catch (RuntimeException | OutOfMemoryError e) {
       countWakingWorkers(-1);
-      UncaughtErrors.reportError(e);
+      // The handler may exit, and the caller may hold a monitor that a shutdown hook needs.
+      SharedEventLoops.executeOnAnyLoop(() -> UncaughtErrors.reportError(e));
     }
   }
 
