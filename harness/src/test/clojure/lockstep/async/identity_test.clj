@@ -256,6 +256,12 @@
              (catch-type (ls/dosync (alter counter inc) (lsa/ack! channel promised) (lsa/ack! tasks task)))))
       (is (= [2 value 0] [@counter (take-value channel) (:held (lsa/get-stats tasks))])))))
 
+(deftest derived-port-of-a-promise-channel-accepts-its-delivery
+  (let [channel (doto (lsa/promise-chan *client* (create-name)) (lsa/put! :tick))
+        delivery (take-value (lsa/deliveries channel))]
+    (doseq [port [(lsa/deliveries channel) (lsa/auto-ack channel)]]
+      (is (nil? (ls/dosync (lsa/ack! port delivery)))))))
+
 (defn- requeue! [channel task]
   (lsa/put! channel task)
   (lsa/ack! channel task))

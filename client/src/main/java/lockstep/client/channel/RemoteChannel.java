@@ -70,12 +70,18 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Returns a handle that acknowledges each value as it is taken. A crash can lose the value. */
   @Override
   public RemoteChannel<T> withAutoAck() {
-    return new RemoteChannel<>(channels, name, writer, TakeMode.AUTO_ACK);
+    return withTakeMode(TakeMode.AUTO_ACK);
   }
 
   /** Returns a handle whose core.async takes yield the {@link Delivery} in place of its value. */
   public RemoteChannel<T> withDeliveries() {
-    return new RemoteChannel<>(channels, name, writer, TakeMode.DELIVERIES);
+    return withTakeMode(TakeMode.DELIVERIES);
+  }
+
+  private RemoteChannel<T> withTakeMode(TakeMode mode) {
+    RemoteChannel<T> handle = new RemoteChannel<>(channels, name, writer, mode);
+    handle.isPromise = isPromise;
+    return handle;
   }
 
   boolean yieldsDeliveries() {
