@@ -1,9 +1,7 @@
 package lockstep.value;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the application code that values refer to: record classes and comparators. */
@@ -50,16 +48,9 @@ public interface CodeResolver {
    */
   byte[] encodeComparator(Comparator<?> comparator, Iterable<?> keys);
 
-  /**
-   * Returns the view that {@code factory} creates, which may need application code to compare keys.
-   * Its elements are those of the Clojure form {@code (functionName source arguments...)}.
-   */
-  default Object createView(
-      Object source,
-      String functionName,
-      List<@Nullable Object> arguments,
-      Supplier<Object> factory) {
-    return factory.get();
+  /** Returns whether the decoded values are only printed, so that no missing code is an error. */
+  default boolean isForPrinting() {
+    return false;
   }
 
   /** Loads the result of {@link #encodeComparator}. */

@@ -1,5 +1,7 @@
 package lockstep.value;
 
+import clojure.lang.ISeq;
+import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.function.Supplier;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,27 @@ final class LinkedViews {
     return isInclusive == null ? null : new Bound(reader.readValue(), isInclusive);
   }
 
+  /**
+   * Returns the view that {@code factory} creates. If its keys cannot be compared, returns the
+   * Clojure form {@code (functionName source arguments...)} that defines its elements.
+   */
+  private static Object createView(
+      ValueReader reader,
+      Object source,
+      String functionName,
+      List<@Nullable Object> arguments,
+      Supplier<Object> factory) {
+    try {
+      return factory.get();
+    } catch (RuntimeException | MissingClassError e) {
+      boolean hasUnusableKeys = e instanceof IncompatibleRecordException || source instanceof ISeq;
+      if (!hasUnusableKeys && !reader.codeResolver.isForPrinting()) {
+        throw e;
+      }
+      return RT.listStar(Symbol.intern(functionName), source, RT.seq(arguments));
+    }
+  }
+
   static Object readView(ValueReader reader) {
     int ordinal = reader.input.readByte();
     Object source = reader.readValue(Object.class);
@@ -46,12 +70,12 @@ final class LinkedViews {
           yield ((List<?>) source).subList(offset, offset + reader.input.readVarInt());
         }
         case KEY_SET ->
-            reader.codeResolver.createView(
-                source, "keys", List.of(), () -> ((Map<?, ?>) source).keySet());
+            createView(reader, source, "keys", List.of(), () -> ((Map<?, ?>) source).keySet());
         case ASCENDING_RANGE -> readRange(reader, source);
         case DESCENDING_RANGE -> {
           Object range = readRange(reader, source);
-          yield reader.codeResolver.createView(
+          yield createView(
+              reader,
               range,
               "reverse",
               List.of(),
@@ -79,7 +103,8 @@ final class LinkedViews {
       arguments.add(Symbol.intern(high.isInclusive() ? "<=" : "<"));
       arguments.add(high.key());
     }
-    return reader.codeResolver.createView(
+    return createView(
+        reader,
         source,
         "subseq",
         arguments,

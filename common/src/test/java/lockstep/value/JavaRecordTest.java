@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -392,6 +393,18 @@ class JavaRecordTest {
     Object table = assertIterableWithoutLookups(encodeUnchecked(counts), new Label("box"));
     assertThat(getKeys(table).stream().map(Keyword.intern("text")::invoke))
         .containsExactly("#box", "#bag");
+  }
+
+  @Test
+  void storedRangeOfKeysThatCannotBeComparedDecodesAsItsForm() {
+    byte[] keys = encodeUnchecked(new TreeSet<>(List.of(new OldKey(1), new OldKey(-1))));
+    // A vector of the set and of its descending view below the bound 2, in format version 3.
+    HexFormat hex = HexFormat.of();
+    String view = "290424000001c2";
+    byte[] bytes = hex.parseHex("1302" + hex.formatHex(keys) + view);
+    List<?> pair = (List<?>) decodeAsNewVersion(bytes);
+    assertThat((Set<?>) pair.get(0)).hasSize(2);
+    assertThat(RT.printString(pair.get(1))).startsWith("(reverse (subseq #{").endsWith("< 2))");
   }
 
   @Test

@@ -4,8 +4,6 @@ import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.Comparator;
-import java.util.List;
-import java.util.function.Supplier;
 import lockstep.function.StoredComparator;
 import lockstep.handle.HandlePrinter;
 import lockstep.protocol.ObjectKind;
@@ -72,17 +70,8 @@ final class ValuePrinter implements HandleResolver, CodeResolver {
     return builtIn;
   }
 
-  /** Returns the form that defines the view, if its keys cannot be compared here. */
   @Override
-  public Object createView(
-      Object source,
-      String functionName,
-      List<@Nullable Object> arguments,
-      Supplier<Object> factory) {
-    try {
-      return factory.get();
-    } catch (UnsupportedOperationException | ClassCastException | IllegalArgumentException e) {
-      return RT.listStar(Symbol.intern(functionName), source, RT.seq(arguments));
-    }
+  public boolean isForPrinting() {
+    return true;
   }
 }
