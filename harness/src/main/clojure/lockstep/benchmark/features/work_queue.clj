@@ -22,7 +22,7 @@
   "Returns a channel with `value-count` values, whose options `get-options` derives from an index."
   [fixture value-count get-options]
   (let [[channel] (channels/create-channels! fixture "queue" 1 (+ value-count (:in-flight fixture)))]
-    (fixture/run-bulk! value-count #(put-async! channel ::backlog (get-options %)))
+    (fixture/run-bulk! value-count #(put-async! channel [::backlog] (get-options %)))
     channel))
 
 (defn- prepare-round-trip
