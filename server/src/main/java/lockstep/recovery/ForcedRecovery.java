@@ -89,11 +89,11 @@ public final class ForcedRecovery implements Closeable {
    */
   public static ForcedRecovery plan(ClusterAdmin admin, List<Integer> historyNodeIds)
       throws IOException {
-    long deadlineNanos = System.nanoTime() + SETTLING_TIMEOUT.toNanos();
+    long deadlineNanos = admin.getClock().nanoTime() + SETTLING_TIMEOUT.toNanos();
     ForcedRecovery recovery = createPlan(admin, historyNodeIds);
-    while (recovery.hasRecentLeader && System.nanoTime() - deadlineNanos < 0) {
+    while (recovery.hasRecentLeader && admin.getClock().nanoTime() - deadlineNanos < 0) {
       recovery.close();
-      LockSupport.parkNanos(SETTLING_INTERVAL.toNanos());
+      admin.getClock().sleep(SETTLING_INTERVAL);
       recovery = createPlan(admin, historyNodeIds);
     }
     return recovery;
@@ -322,7 +322,7 @@ public final class ForcedRecovery implements Closeable {
     if (!shardIds.isEmpty()) {
       RecoveryRequest request =
           new RecoveryRequest.SkipAbsentVoters(
-              shardIds, highestEpoch + 1, Instant.now().getEpochSecond());
+              shardIds, highestEpoch + 1, admin.getClock().getInstant().getEpochSecond());
       for (AdminConnection connection : connections.values()) {
         connection.startStep(request, STEP_TIMEOUT).await();
       }
@@ -333,7 +333,7 @@ public final class ForcedRecovery implements Closeable {
       requireNonNull(connections.get(step.nodeId()))
           .startStep(
               new RecoveryRequest.Force(
-                  step.shard(), highestEpoch + 1, step.source(), Instant.now().getEpochSecond()),
+                  step.shard(), highestEpoch + 1, step.source(), admin.getClock().getInstant().getEpochSecond()),
               STEP_TIMEOUT)
           .await();
       progress.countShard();

@@ -29,13 +29,15 @@ public final class AdminConnection implements Closeable {
   }
 
   private final EventLoop loop;
+  private final BlockingClock clock;
   private final Address address;
   private final AdminExchange exchange = new AdminExchange();
 
-  AdminConnection(Network network, EventLoop loop, Address address) {
-    this.loop = loop;
+  AdminConnection(AdminEnvironment environment, Address address) {
+ loop = environment.loop();
+ clock = environment.clock();
     this.address = address;
-    network.connect(address, 0, loop, exchange);
+    environment.network().connect(address, 0, loop, exchange);
   }
 
   /** Sends {@code step}. A failure names the server, and a timeout closes the connection. */
@@ -81,13 +83,13 @@ public final class AdminConnection implements Closeable {
   private CompletableFuture<AdminReply> sendRequest(AdminRequest request, Duration timeout) {
     CompletableFuture<AdminReply> reply = new CompletableFuture<>();
     loop.execute(() -> exchange.sendRequest(request, reply));
-    return reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return clock.setTimeout(reply, timeout);
   }
 
   private AdminReply awaitReply(CompletableFuture<AdminReply> future, Duration timeout)
       throws IOException {
     try {
-      AdminReply reply = future.get();
+      AdminReply reply = clock.awaitResult(future);
       if (reply instanceof AdminReply.Refused refused) {
         throw new IOException(refused.reason());
       }
@@ -99,9 +101,6 @@ public final class AdminConnection implements Closeable {
         throw new IOException("no reply within " + timeout.toSeconds() + " s", failure);
       }
       throw new IOException(cause.getMessage(), failure);
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for a server");
     }
   }
 

@@ -58,13 +58,7 @@ public final class ClusterAdmin implements Closeable {
   }
 
   private final List<Address> seedAddresses;
-  private final Network network;
-  private final NettyEventLoop loop =
-      new NettyEventLoop(
-          "lockstep-admin",
-          NettyEventLoop.DEFAULT_STACK_BYTES,
-          /* isDaemon= */ true,
-          Throwable::printStackTrace);
+  private final AdminEnvironment environment;
 
   /** One reachable server among {@code seedAddresses} is enough, except to create a cluster. */
   public ClusterAdmin(List<Address> seedAddresses) {
@@ -72,8 +66,16 @@ public final class ClusterAdmin implements Closeable {
   }
 
   public ClusterAdmin(List<Address> seedAddresses, Network network) {
+    this(seedAddresses, AdminEnvironment.createDefault(network));
+  }
+
+  public ClusterAdmin(List<Address> seedAddresses, AdminEnvironment environment) {
     this.seedAddresses = new CopyOnWriteArrayList<>(seedAddresses);
-    this.network = network;
+    this.environment = environment;
+  }
+
+  public BlockingClock getClock() {
+    return environment.clock();
   }
 
   /** Adds a seed, so that this client outlives the servers that it started with. */
@@ -173,7 +175,7 @@ public final class ClusterAdmin implements Closeable {
   public ClusterStatus awaitStatus(
       String subject, Duration timeout, Predicate<ClusterStatus> condition) throws IOException {
     AtomicReference<ClusterStatus> latest = new AtomicReference<>();
-    Polling.waitUntil(
+    Polling.waitUntil(getClock(), 
         subject,
         timeout,
         () -> {
@@ -194,7 +196,7 @@ public final class ClusterAdmin implements Closeable {
    */
   public ClusterDescriptor createCluster(ClusterLayout layout) throws IOException {
     Survey survey = surveyServers(seedAddresses);
-    ClusterDescriptor descriptor = layout.planDescriptor(survey);
+    ClusterDescriptor descriptor = layout.planDescriptor(survey, environment.random());
     // In the order of node ids, so that the first server decides between concurrent attempts.
     for (Map.Entry<Address, NodeStatus> entry : ClusterLayout.sortByNodeId(survey)) {
       if (entry.getValue().descriptor() == null) {
@@ -216,7 +218,7 @@ public final class ClusterAdmin implements Closeable {
       throw new IOException(
           "the servers already belong to a cluster: use servers with empty data directories");
     }
-    return layout.planDescriptor(survey);
+    return layout.planDescriptor(survey, environment.random());
   }
 
   /** Returns the reply of the server at {@code address}; throws if that is a refusal. */
@@ -242,7 +244,7 @@ public final class ClusterAdmin implements Closeable {
 
   /** Waits for servers that may still be starting. A refusal is left to the next request. */
   public void awaitListening(Collection<Address> addresses) throws IOException {
-    Polling.waitUntil(
+    Polling.waitUntil(getClock(), 
         "the servers to start",
         START_TIMEOUT,
         () -> {
@@ -284,11 +286,11 @@ public final class ClusterAdmin implements Closeable {
 
   /** Opens a connection for a series of requests. */
   public AdminConnection connect(Address address) {
-    return new AdminConnection(network, loop, address);
+    return new AdminConnection(environment, address);
   }
 
   @Override
   public void close() {
-    loop.close();
+    environment.onClose().run();
   }
 }

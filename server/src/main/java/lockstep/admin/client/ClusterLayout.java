@@ -1,5 +1,6 @@
 package lockstep.admin.client;
 
+import java.util.random.RandomGenerator;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
   }
 
   /** Returns the descriptor that the surveyed servers have, or else a new one. */
-  ClusterDescriptor planDescriptor(ClusterAdmin.Survey survey) throws IOException {
+  ClusterDescriptor planDescriptor(ClusterAdmin.Survey survey, RandomGenerator random) throws IOException {
     if (!survey.failures().isEmpty()) {
       throw new IOException(
           "every server must be running to create the cluster; no answer from "
@@ -58,7 +59,7 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
     requireDistinctNodeIds(survey);
     ClusterDescriptor existing = survey.mergeDescriptors().orElse(null);
     if (existing == null) {
-      return createDescriptor(survey);
+      return createDescriptor(survey, random.nextLong(1, Long.MAX_VALUE));
     }
 
     requireUnchanged("shard count", shardCount, existing.shardCount());
@@ -98,7 +99,7 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
     }
   }
 
-  private ClusterDescriptor createDescriptor(ClusterAdmin.Survey survey) {
+  private ClusterDescriptor createDescriptor(ClusterAdmin.Survey survey, long clusterId) {
     List<Founder> founders = new ArrayList<>();
     List<NodeDescriptor> nodes = new ArrayList<>();
     for (Map.Entry<Address, NodeStatus> entry : sortByNodeId(survey)) {
@@ -108,7 +109,7 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
     }
     requireEnoughNodes(nodes.size());
     return new ClusterDescriptor(
-        new SecureRandom().nextLong(1, Long.MAX_VALUE),
+        clusterId,
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Objects.requireNonNullElse(replicaCount, Math.min(DEFAULT_REPLICA_COUNT, nodes.size())),
         founders,

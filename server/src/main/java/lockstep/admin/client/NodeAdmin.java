@@ -92,7 +92,7 @@ public final class NodeAdmin {
       }
       publishNode(status, node.withState(NodeState.DRAINING));
     }
-    Polling.waitUntil(
+    Polling.waitUntil(admin.getClock(), 
         "node " + nodeId + " to drain",
         timeout,
         () -> {

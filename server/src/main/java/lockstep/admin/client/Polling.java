@@ -25,10 +25,14 @@ public final class Polling {
   /** Returns once {@code condition} holds. {@code subject} completes "waiting for". */
   public static void waitUntil(String subject, Duration timeout, Condition condition)
       throws IOException {
-    long startNanos = System.nanoTime();
+    waitUntil(BlockingClock.SYSTEM, subject, timeout, condition);
+  }
+
+  static void waitUntil(BlockingClock clock, String subject, Duration timeout, Condition condition) throws IOException {
+    long startNanos = clock.nanoTime();
     Duration nextReport = PROGRESS_INTERVAL;
     for (String state; (state = condition.describeMismatch()) != null; ) {
-      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      Duration elapsed = Duration.ofNanos(clock.nanoTime() - startNanos);
       if (elapsed.compareTo(timeout) > 0) {
         throw new IOException(
             "timed out after " + timeout.toSeconds() + " s waiting for " + subject + ": " + state);
@@ -37,12 +41,7 @@ public final class Polling {
         LOGGER.info("Waiting for {}: {}", subject, state);
         nextReport = elapsed.plus(PROGRESS_INTERVAL);
       }
-      try {
-        Thread.sleep(Math.min(MIN_DELAY_MILLIS + elapsed.toMillis() / 50, MAX_DELAY_MILLIS));
-      } catch (InterruptedException interrupted) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for " + subject);
-      }
+      clock.sleep(Duration.ofMillis(Math.min(MIN_DELAY_MILLIS + elapsed.toMillis() / 50, MAX_DELAY_MILLIS)));
     }
   }
 }
