@@ -26,11 +26,13 @@ import lockstep.shard.link.RoutedFootprint;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Execution;
-import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the order of transactions from the committed logs of all shards. */
 public final class SequencingChecker {
   private record AttemptKey(int coordinator, long attemptId) {}
+
+  private record ShardPair(int source, int target) {}
 
   /** What a participant had granted when the decision of an attempt arrived. */
   private record Decision(long position, Proposal proposal) {}
@@ -40,6 +42,7 @@ public final class SequencingChecker {
   private final Map<AttemptKey, Map<Integer, Decision>> decisions = new HashMap<>();
   private final Set<RequestId> executedRequests = new HashSet<>();
   private final Map<ObjectName, Long> lastPositions = new HashMap<>();
+  private final Set<ShardPair> restartedLinks = new HashSet<>();
   private int abortCount;
 
   /** The position of each undelayed put of a transaction. A workload's values are distinct. */
@@ -55,22 +58,20 @@ public final class SequencingChecker {
    * Checks that each transaction has one position, which its shards and no others have logged, and
    * that keys and channels follow the positions. All transactions in {@code logs} must have ended.
    *
-   * @param logs the entries of each shard
+   * @param logs one for each shard
    * @return the checker, for the rules that only some runs can be held to
    */
-  public static SequencingChecker checkLogs(List<List<byte[]>> logs) {
+  public static SequencingChecker checkLogs(List<ShardLog> logs) {
     SequencingChecker checker = new SequencingChecker(logs.size());
-    for (int shard = 0; shard < logs.size(); shard++) {
-      checker.replayLog(shard, logs.get(shard));
-    }
+    logs.forEach(checker::replayLog);
     checker.executions.forEach(checker::checkAgreement);
     require(checker.decisions.isEmpty(), "one position", "never executed", checker.decisions);
     checker.valuesByChannel.forEach(checker::checkChannelOrder);
     return checker;
   }
 
-  private void replayLog(int shard, List<byte[]> entries) {
-    ShardState state = new ShardState(shard, shardMap.shardCount());
+  private void replayLog(ShardLog log) {
+    ShardState state = log.createFirstState();
     state.channels.setListener(
         new ChannelListener() {
           @Override
@@ -81,12 +82,11 @@ public final class SequencingChecker {
           }
         });
     Map<AttemptKey, Proposal> grants = new HashMap<>();
-    for (byte[] entry : entries) {
-      for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
-        Command command = Command.CODEC.read(reader);
-        readCommand(shard, command, grants);
-        command.applyTo(state);
+    for (ShardLog.Step step : log.steps()) {
+      if (step instanceof ShardLog.LoggedCommand logged) {
+        readCommand(log.shard(), logged.command(), grants);
       }
+      step.applyTo(state);
     }
   }
 
@@ -106,20 +106,37 @@ public final class SequencingChecker {
       abortCount++;
     } else if (command instanceof Command.Execute execute) {
       readExecution(shard, execute);
-    } else if (command instanceof Command.Receive receive
-        && receive.command() instanceof LinkCommand.Decision decision) {
-      AttemptKey key = new AttemptKey(receive.source(), decision.attemptId());
-      Proposal proposal = grants.remove(key);
-      if (decision.position() > 0) {
-        require(proposal != null, "one position", "has no grant on shard " + shard, receive);
-        requireNonNull(proposal)
-            .footprint()
-            .keys()
-            .forEach(name -> useKey(name, decision.position()));
-        decisions
-            .computeIfAbsent(key, unused -> new TreeMap<>())
-            .put(shard, new Decision(decision.position(), proposal));
+    } else if (command instanceof Command.Receive receive) {
+      readLinkCommand(shard, receive, grants);
+    }
+  }
+
+  private void readLinkCommand(
+      int shard, Command.Receive receive, Map<AttemptKey, Proposal> grants) {
+    AttemptKey key = new AttemptKey(receive.source(), receive.command().attemptId());
+    if (receive.command() instanceof LinkCommand.Decision decision) {
+      readDecision(shard, key, decision, grants.remove(key));
+    } else if (receive.command() instanceof LinkCommand.Replay replay) {
+      if (!decisions.getOrDefault(key, Map.of()).containsKey(shard)) {
+        readDecision(shard, key, replay.decision(), grants.remove(key));
       }
+    } else {
+      restartedLinks.add(new ShardPair(receive.source(), shard));
+      grants.keySet().removeIf(granted -> granted.coordinator() == receive.source());
+    }
+  }
+
+  private void readDecision(
+      int shard, AttemptKey key, LinkCommand.Decision decision, @Nullable Proposal proposal) {
+    if (decision.position() > 0) {
+      require(proposal != null, "one position", "has no grant on shard " + shard, decision);
+      requireNonNull(proposal)
+          .footprint()
+          .keys()
+          .forEach(name -> useKey(name, decision.position()));
+      decisions
+          .computeIfAbsent(key, unused -> new TreeMap<>())
+          .put(shard, new Decision(decision.position(), proposal));
     }
   }
 
@@ -166,6 +183,12 @@ public final class SequencingChecker {
     Map<Integer, Decision> byShard = Objects.requireNonNullElse(decisions.remove(key), Map.of());
     List<Integer> participants =
         execute.execution().parts().stream()
+            // The restart of a link repeats only the decisions that have effects.
+            .filter(
+                part ->
+                    byShard.containsKey(part.owner())
+                        || !part.effects().isEmpty()
+                        || !restartedLinks.contains(new ShardPair(key.coordinator(), part.owner())))
             .map(Execution.Part::owner)
             .filter(owner -> owner != key.coordinator())
             .toList();

@@ -1,6 +1,5 @@
 package lockstep.checker;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,12 +11,9 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.link.LinkCommand;
-import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.object.WatchTable;
-import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.Codec;
-import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
 
 /**
@@ -37,19 +33,15 @@ public final class SnapshotReplayChecker {
 
   private SnapshotReplayChecker() {}
 
-  /** Checks the {@code entries} of {@code shard}, with restarts that {@code seed} selects. */
-  public static void checkLog(int shard, int shardCount, List<byte[]> entries, long seed) {
+  /** Checks {@code log}, with restarts that {@code seed} selects. */
+  public static void checkLog(ShardLog log, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Replica running = new Replica(new ShardState(shard, shardCount));
-    Replica restarted = new Replica(new ShardState(shard, shardCount));
-    List<Command> commands = new ArrayList<>();
-    for (byte[] entry : entries) {
-      for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
-        commands.add(Command.CODEC.read(reader));
-      }
-    }
+    int shard = log.shard();
+    Replica running = new Replica(log.createFirstState());
+    Replica restarted = new Replica(log.createFirstState());
+    List<ShardLog.Step> commands = log.steps();
     for (int index = 0; index < commands.size(); index++) {
-      Command command = commands.get(index);
+      ShardLog.Step command = commands.get(index);
       if (!Arrays.equals(running.applyCommand(command), restarted.applyCommand(command))) {
         throw createViolation("outputs", shard, index, command);
       }
@@ -61,7 +53,7 @@ public final class SnapshotReplayChecker {
         if (!Arrays.equals(running.encodeSnapshot(), snapshot)) {
           throw createViolation("state", shard, index, command);
         }
-        restarted = Replica.restoreSnapshot(shard, shardCount, snapshot);
+        restarted = new Replica(log.readState(snapshot));
         String field = StateComparator.findDifference(running.state, restarted.state);
         if (field != null) {
           throw createViolation("field " + field, shard, index, command);
@@ -71,7 +63,7 @@ public final class SnapshotReplayChecker {
   }
 
   private static ViolationException createViolation(
-      String subject, int shard, int index, Command command) {
+      String subject, int shard, int index, ShardLog.Step command) {
     return new ViolationException(
         "snapshot replay",
         "a replica of shard %d that restarted from snapshots differs in its %s at command %d, %s"
@@ -97,16 +89,6 @@ public final class SnapshotReplayChecker {
           (coordinator, attemptId) -> recordOutput(LONG_CODEC, attemptId, coordinator));
     }
 
-    static Replica restoreSnapshot(int shard, int shardCount, byte[] snapshot) {
-      try {
-        return new Replica(
-            ShardStateMachineFactory.readState(
-                shard, shardCount, new ByteArrayInputStream(snapshot)));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
     byte[] encodeSnapshot() {
       try {
         return state.captureSnapshot().openStream().readAllBytes();
@@ -116,7 +98,7 @@ public final class SnapshotReplayChecker {
     }
 
     /** Returns the outputs of {@code command}. */
-    byte[] applyCommand(Command command) {
+    byte[] applyCommand(ShardLog.Step command) {
       outputs.clear();
       command.applyTo(state);
       // A deletion notifies its sessions in no particular order.

@@ -3,7 +3,6 @@ package lockstep.simulation;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.function.Consumer;
-import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.shard.ShardStatistics;
 import lockstep.simulation.cluster.ClusterProfile;
@@ -13,6 +12,7 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.fault.FaultInjector;
+import lockstep.simulation.workload.CapturedBackup;
 import lockstep.simulation.workload.RestoreCheck;
 import lockstep.simulation.workload.SimulatedWorkload;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,9 @@ public final class Simulation {
   /** Virtual time that each step after the end of the faults may take, with default timeouts. */
   private static final long PROGRESS_TIMEOUT = 30 * SECOND;
 
+  /** The probability that a restored cluster runs a whole workload under faults too. */
+  private static final double RESTORED_WORKLOAD_PROBABILITY = 0.3;
+
   /**
    * What a passing seed did.
    *
@@ -30,21 +33,24 @@ public final class Simulation {
   public record Summary(
       long fingerprint, long virtualNanos, long eventCount, long committedOperationCount) {}
 
-  private final @Nullable Consumer<String> traceOutput;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final SimulatedCluster cluster;
-  private final SimulatedWorkload workload;
+  private final long progressTimeout;
 
-  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
-    this.traceOutput = traceOutput;
-    scheduler = new Scheduler(seed, traceOutput);
-    ClusterProfile profile = ClusterProfile.drawProfile(scheduler);
+  /** The number of workloads that have left objects in the cluster. */
+  private int generation;
+
+  private long committedOperationCount;
+
+  private Simulation(Scheduler scheduler, ClusterProfile profile, int generation) {
+    this.scheduler = scheduler;
+    this.generation = generation;
     scheduler.trace(profile);
-    network = createNetwork(scheduler, profile);
-    long progressTimeout = profile.extendTimeout(PROGRESS_TIMEOUT);
+    network =
+        new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
+    progressTimeout = profile.extendTimeout(PROGRESS_TIMEOUT);
     cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
-    workload = new SimulatedWorkload(scheduler, network, cluster.getAddresses(), progressTimeout);
   }
 
   /**
@@ -54,61 +60,79 @@ public final class Simulation {
    * @throws lockstep.checker.ViolationException if a guarantee was violated
    */
   public static Summary runSeed(long seed, @Nullable Consumer<String> traceOutput) {
-    return new Simulation(seed, traceOutput).runPhases();
-  }
-
-  private Summary runPhases() {
-    try {
-      cluster.createCluster();
-      workload.startClients();
-      new FaultInjector(scheduler, network, cluster, workload).runWithFaults();
-      checkProgress();
-    } catch (SimulationFailure failure) {
-      // A violation in the history so far says more than the failure that it led to.
-      HistoryChecker.checkHistory(workload.getHistory(), workload::allowsWatchSkip);
-      throw failure;
+    Scheduler scheduler = new Scheduler(seed, traceOutput);
+    Simulation simulation = new Simulation(scheduler, ClusterProfile.drawProfile(scheduler), 0);
+    simulation.cluster.createCluster();
+    CapturedBackup backup = simulation.runWorkloads().findLastBackup();
+    if (backup != null) {
+      Scheduler next = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
+      Simulation restored =
+          new Simulation(
+              next,
+              ClusterProfile.drawProfile(next, backup.getShardCount()),
+              simulation.generation);
+      restored.restoreCluster(backup);
+      if (next.drawBoolean(RESTORED_WORKLOAD_PROBABILITY)) {
+        restored.runWorkloads();
+      }
+      scheduler.addToFingerprint(next.getFingerprint());
     }
-    HistoryChecker.checkHistory(workload.getHistory(), workload::allowsWatchSkip);
-    checkNothingLeaked();
-    checkRestore();
     return new Summary(
         scheduler.getFingerprint(),
         scheduler.getTime(),
         scheduler.getEventCount(),
-        workload.getHistory().stream().filter(HistoryEvent.Committed.class::isInstance).count());
+        simulation.committedOperationCount);
   }
 
-  /** Restores the last backup, if any, to new servers in a simulation of their own. */
-  private void checkRestore() {
-    RestoreCheck.Backup backup = workload.findLastBackup();
-    if (backup == null) {
-      return;
+  /** Runs workloads until one has lost no write, and returns that one. */
+  private SimulatedWorkload runWorkloads() {
+    for (boolean isFirst = true; ; isFirst = false) {
+      SimulatedWorkload workload = createWorkload();
+      try {
+        workload.startClients();
+        new FaultInjector(scheduler, network, cluster, workload).runWithFaults();
+        checkProgress(workload);
+      } catch (SimulationFailure failure) {
+        // A violation in the history so far says more than the failure that it led to.
+        workload.checkHistory();
+        throw failure;
+      }
+      workload.checkHistory();
+      committedOperationCount +=
+          workload.getHistory().stream().filter(HistoryEvent.Committed.class::isInstance).count();
+      StatusRound status = checkNothingLeaked(workload);
+      // The logs of shards that have lost entries disagree about the transactions in them.
+      if (isFirst && !workload.allowsLostWrites()) {
+        cluster.compareReplicas(status);
+      } else {
+        cluster.checkShards(status);
+      }
+      cluster.waitForStatus("the disks are trimmed", cluster::areDisksTrimmed);
+      if (!workload.allowsLostWrites()) {
+        return workload;
+      }
     }
-    ClusterProfile profile = cluster.getProfile();
-    long timeout = profile.extendTimeout(PROGRESS_TIMEOUT);
-    Scheduler restoreScheduler = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
-    SimulatedNetwork restoreNetwork = createNetwork(restoreScheduler, profile);
-    SimulatedCluster restored =
-        new SimulatedCluster(restoreScheduler, restoreNetwork, profile, timeout);
+  }
+
+  private SimulatedWorkload createWorkload() {
+    return new SimulatedWorkload(
+        scheduler, network, cluster.getAddresses(), progressTimeout, generation++);
+  }
+
+  /** Restores {@code backup} under faults, and checks its keys and channels. */
+  private void restoreCluster(CapturedBackup backup) {
+    cluster.startServers();
     RestoreCheck check =
-        new RestoreCheck(restoreScheduler, restoreNetwork, restored.getAddresses(), backup);
-    restored.restoreCluster(backup.states);
-    check.checkKeys(timeout);
-    restored.waitForStatus(
-        "the restored cluster is healthy, with no transaction left",
-        status ->
-            status.isHealthy()
-                && status.sumStatistic(ShardStatistics::pendingTransactionCount) == 0);
+        new RestoreCheck(scheduler, network, cluster.getAddresses(), backup, generation++);
+    backup.useFile(
+        new FaultInjector(scheduler, network, cluster, createWorkload())::restoreWithFaults);
+    check.checkKeys(progressTimeout);
+    check.drainChannels();
+    waitUntilIdle();
+    check.checkChannels(progressTimeout);
   }
 
-  private static SimulatedNetwork createNetwork(Scheduler scheduler, ClusterProfile profile) {
-    return new SimulatedNetwork(
-        scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
-  }
-
-  private void checkProgress() {
-    workload.finishOperations();
-    workload.waitForExpiry();
+  private void waitUntilIdle() {
     // The nodes answer at different times, so one round can miss work that moves between shards.
     for (int round = 0; round < 2; round++) {
       cluster.waitForStatus(
@@ -116,6 +140,12 @@ public final class Simulation {
           status ->
               status.isHealthy() && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
     }
+  }
+
+  private void checkProgress(SimulatedWorkload workload) {
+    workload.finishOperations();
+    workload.waitForExpiry();
+    waitUntilIdle();
     workload.recordFinalState();
   }
 
@@ -127,21 +157,19 @@ public final class Simulation {
         + statistics.heldDeliveryCount();
   }
 
-  private void checkNothingLeaked() {
+  /** Closes the clients, and returns a status in which all replicas are idle and current. */
+  private StatusRound checkNothingLeaked(SimulatedWorkload workload) {
     cluster.waitForStatus(
         "idle clients have released their results",
         status ->
             status.isHealthy() && status.sumStatistic(ShardStatistics::retainedResultCount) == 0);
     workload.closeClients();
-    StatusRound finalStatus =
-        cluster.waitForStatus(
-            "all sessions have ended and all replicas are current",
-            status ->
-                status.isHealthy()
-                    && status.areReplicasCurrent()
-                    && status.sumStatistic(ShardStatistics::sessionCount) == 0
-                    && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
-    cluster.compareReplicas(finalStatus);
-    cluster.waitForStatus("the disks are trimmed", cluster::areDisksTrimmed);
+    return cluster.waitForStatus(
+        "all sessions have ended and all replicas are current",
+        status ->
+            status.isHealthy()
+                && status.areReplicasCurrent()
+                && status.sumStatistic(ShardStatistics::sessionCount) == 0
+                && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
   }
 }

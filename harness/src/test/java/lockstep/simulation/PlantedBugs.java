@@ -330,6 +330,41 @@ final class PlantedBugs {
             "outputs.addCompletion(confirmation);",
             "confirmation.run();"),
         new PlantedBug(
+            "a server keeps the old address of a node that was replaced",
+            "peer.PeerDirectory",
+            "known != null && known.getAddress().equals(node.address())",
+            "known != null"),
+        new PlantedBug(
+            "a node is removed before it has drained",
+            "admin.client.NodeAdmin",
+            "return count == 0",
+            "return count >= 0"),
+        new PlantedBug(
+            "force continues from the oldest copy",
+            "recovery.ForcedRecovery",
+            ".max(BY_RECENCY.thenComparingInt(",
+            ".min(BY_RECENCY.thenComparingInt("),
+        new PlantedBug(
+            "force drops the entries that its copy did not know to be committed",
+            "replica.Replica",
+            "state.applyThrough(log.getLastIndex(), Long.MAX_VALUE); StateMachine machine",
+            "state.applyThrough(raft.getCommitIndex(), Long.MAX_VALUE); StateMachine machine"),
+        new PlantedBug(
+            "the restart of a link drops the decisions in its outbox",
+            "shard.link.Link",
+            "replays.forEach(this::addCommand);",
+            ""),
+        new PlantedBug(
+            "a restore leaves the transactions and sessions of the backup open",
+            "recovery.ClusterRestore",
+            "backup.decisions().prepareRestore(state);",
+            ""),
+        new PlantedBug(
+            "an interrupted restore cannot be repeated",
+            "recovery.ClusterRestore",
+            "if (admin.hasCluster()) {",
+            "if (false) {"),
+        new PlantedBug(
             "transactions wait in their queues for a dead shard",
             "replica.leader.Leadership",
             "|| context.getServices().reachability().isReachable(otherShard)",

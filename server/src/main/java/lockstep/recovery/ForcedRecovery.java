@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -333,7 +331,10 @@ public final class ForcedRecovery implements Closeable {
       requireNonNull(connections.get(step.nodeId()))
           .startStep(
               new RecoveryRequest.Force(
-                  step.shard(), highestEpoch + 1, step.source(), admin.getClock().getInstant().getEpochSecond()),
+                  step.shard(),
+                  highestEpoch + 1,
+                  step.source(),
+                  admin.getClock().getInstant().getEpochSecond()),
               STEP_TIMEOUT)
           .await();
       progress.countShard();

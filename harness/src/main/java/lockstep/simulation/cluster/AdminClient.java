@@ -3,7 +3,6 @@ package lockstep.simulation.cluster;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply;
@@ -13,7 +12,6 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedLoop;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
-import lockstep.simulation.environment.SimulationFailure;
 import lockstep.transport.Address;
 import lockstep.transport.Network;
 
@@ -21,31 +19,14 @@ import lockstep.transport.Network;
 final class AdminClient {
   private static final long TIMEOUT = 500 * MILLISECOND;
 
-  private final Scheduler scheduler;
   private final SimulatedLoop loop;
   private final Network network;
 
   AdminClient(Scheduler scheduler, SimulatedNetwork simulatedNetwork) {
-    this.scheduler = scheduler;
+
     SimulatedProcess process = new SimulatedProcess(scheduler, "admin", 10 * MICROSECOND);
     loop = process.createLoop();
     network = simulatedNetwork.attachProcess(simulatedNetwork.addHost("admin"), process);
-  }
-
-  /** Sends {@code requests} one by one on one connection, and fails unless each is done. */
-  void runRequests(Address address, List<AdminRequest> requests, long timeout) {
-    AdminExchange exchange = new AdminExchange();
-    network.connect(address, 0, loop, exchange);
-    for (AdminRequest request : requests) {
-      CompletableFuture<AdminReply> result = new CompletableFuture<>();
-      loop.execute(() -> exchange.sendRequest(request, result));
-      scheduler.runUntil(result::isDone, timeout);
-      if (!(result.getNow(null) instanceof AdminReply.Done)) {
-        throw new SimulationFailure(
-            address + " answered " + request + " with " + result.getNow(null));
-      }
-    }
-    loop.execute(() -> exchange.handleClose("finished"));
   }
 
   /** Calls {@code onReply} once: with the reply, or with {@code Refused} if none arrives. */

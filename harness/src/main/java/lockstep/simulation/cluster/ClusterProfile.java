@@ -39,6 +39,11 @@ public record ClusterProfile(
 
   /** Draws a profile from the seed of {@code scheduler}. */
   public static ClusterProfile drawProfile(Scheduler scheduler) {
+    return drawProfile(scheduler, scheduler.getRandom().nextInt(1, 6));
+  }
+
+  /** As {@link #drawProfile(Scheduler)}, for a cluster that must have {@code shardCount} shards. */
+  public static ClusterProfile drawProfile(Scheduler scheduler, int shardCount) {
     SplittableRandom random = scheduler.getRandom();
     int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
     int walSegmentBytes = (32 << 10) << random.nextInt(4);
@@ -60,7 +65,7 @@ public record ClusterProfile(
     return new ClusterProfile(
         replicaCount + Math.max(0, random.nextInt(-2, replicaCount == 3 ? 3 : 2)),
         replicaCount,
-        random.nextInt(1, 6),
+        shardCount,
         random.nextInt(1, 4),
         walSegmentBytes,
         (long) walSegmentBytes << random.nextInt(4),

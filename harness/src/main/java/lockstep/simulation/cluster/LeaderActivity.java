@@ -13,6 +13,7 @@ public final class LeaderActivity {
 
   private final Set<Delegation> delegations = new HashSet<>();
   private int termCount;
+  private long decisionCount;
 
   public int getTermCount() {
     return termCount;
@@ -23,12 +24,19 @@ public final class LeaderActivity {
     return delegations.contains(new Delegation(key, coordinator));
   }
 
+  /** Returns how many decisions of transactions have reached the leaders of their participants. */
+  public long getDecisionCount() {
+    return decisionCount;
+  }
+
   void recordTerm() {
     termCount++;
   }
 
   void recordMessage(LinkMessage message) {
-    if (message instanceof LinkMessage.BusyKeys busyKeys && !busyKeys.isWholeTable()) {
+    if (message instanceof LinkMessage.Deliver) {
+      decisionCount++;
+    } else if (message instanceof LinkMessage.BusyKeys busyKeys && !busyKeys.isWholeTable()) {
       for (BusyKey key : busyKeys.keys()) {
         Affinity affinity = key.affinity();
         if (affinity != null) {

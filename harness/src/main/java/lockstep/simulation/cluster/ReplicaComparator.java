@@ -1,11 +1,16 @@
 package lockstep.simulation.cluster;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lockstep.checker.ShardLog;
 import lockstep.checker.ViolationException;
+import lockstep.shard.state.Command;
+import lockstep.simulation.environment.Checksums;
+import lockstep.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that replicas commit the same log, and that the same log gives the same state. */
 final class ReplicaComparator {
@@ -13,28 +18,59 @@ final class ReplicaComparator {
 
   private record Report(long hash, String source) {}
 
-  private record Entry(long previousHash, byte[] bytes) {}
+  /** A log entry or, if {@code entry} is null, the start of {@code epoch}. */
+  private record Change(long previousHash, byte @Nullable [] entry, int epoch) {}
 
   final LeaderActivity leaderActivity = new LeaderActivity();
-  private final Map<Long, Entry> entriesByLogHash = new HashMap<>();
+  private final Map<Long, Change> changesByLogHash = new HashMap<>();
+  private final Map<Long, byte[]> seedsByLogHash = new HashMap<>();
+  private final Map<Integer, Long> lastIndexesByShard = new HashMap<>();
+  private final Map<Integer, Long> lastUncheckedIndexesByShard = new HashMap<>();
   private final Map<ShardIndex, Report> committedLogHashes = new HashMap<>();
   private final Map<Long, Report> stateHashesByLogHash = new HashMap<>();
 
-  /** Reports that {@code entry} followed the entries with {@code previousHash}. */
-  void recordEntry(long previousHash, byte[] entry, long logHash) {
-    entriesByLogHash.putIfAbsent(logHash, new Entry(previousHash, entry));
+  void recordEntry(int shard, LogPosition previous, byte[] entry, LogPosition next) {
+    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), entry, 0));
+    lastIndexesByShard.merge(shard, next.index(), Math::max);
   }
 
-  /** Returns the entries that have {@code logHash}. */
-  List<byte[]> findLog(long logHash) {
-    List<byte[]> entries = new ArrayList<>();
-    for (Entry entry = entriesByLogHash.get(logHash);
-        entry != null;
-        entry = entriesByLogHash.get(entry.previousHash())) {
-      entries.add(entry.bytes());
+  void recordEpochStart(LogPosition previous, int epoch, LogPosition next) {
+    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), null, epoch));
+  }
+
+  /** Returns the position of {@code snapshot}, which a restore has made a shard's first state. */
+  LogPosition recordSeed(byte[] snapshot) {
+    LogPosition position = new LogPosition(0, Checksums.computeChecksum(snapshot, snapshot.length));
+    seedsByLogHash.putIfAbsent(position.hash(), snapshot);
+    return position;
+  }
+
+  /** Returns the log that has {@code logHash}. */
+  ShardLog findLog(int shard, int shardCount, long logHash) {
+    ArrayDeque<Change> changes = new ArrayDeque<>();
+    long hash = logHash;
+    for (Change change;
+        (change = changesByLogHash.get(hash)) != null;
+        hash = change.previousHash()) {
+      changes.addFirst(change);
     }
-    Collections.reverse(entries);
-    return entries;
+    List<ShardLog.Step> steps = new ArrayList<>();
+    for (Change change : changes) {
+      byte[] entry = change.entry();
+      if (entry == null) {
+        steps.add(new ShardLog.EpochStart(change.epoch()));
+        continue;
+      }
+      for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
+        steps.add(new ShardLog.LoggedCommand(Command.CODEC.read(reader)));
+      }
+    }
+    return new ShardLog(shard, shardCount, seedsByLogHash.get(hash), steps);
+  }
+
+  /** From now on, an entry of {@code shard} that exists already may be applied uncommitted. */
+  void allowUncommittedEntries(int shard) {
+    lastUncheckedIndexesByShard.put(shard, lastIndexesByShard.getOrDefault(shard, 0L));
   }
 
   void forgetCommittedLogs() {
@@ -43,6 +79,9 @@ final class ReplicaComparator {
 
   /** Reports that the committed entries up to {@code index} have the hash {@code logHash}. */
   void checkCommittedLog(int shard, long index, long logHash, String source) {
+    if (index <= lastUncheckedIndexesByShard.getOrDefault(shard, -1L)) {
+      return;
+    }
     Report first =
         committedLogHashes.putIfAbsent(new ShardIndex(shard, index), new Report(logHash, source));
     if (first != null && first.hash != logHash) {

@@ -16,6 +16,7 @@ import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.checker.SequencingChecker;
+import lockstep.checker.ShardLog;
 import lockstep.checker.SnapshotReplayChecker;
 import lockstep.checker.ViolationException;
 import lockstep.cluster.ClusterDescriptor;
@@ -23,7 +24,6 @@ import lockstep.environment.NodeOptions;
 import lockstep.environment.ResourceLimits;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachineFactory;
-import lockstep.shard.state.ShardState;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
@@ -44,11 +44,14 @@ public final class SimulatedCluster {
   private final Scheduler scheduler;
   private final ClusterProfile profile;
   private final long progressTimeout;
-  private final List<Address> addresses;
+  private final SimulatedNetwork network;
+  private final @Nullable CustomMachines customMachines;
+  private final long heapBytes;
+  private final List<Address> addresses = new ArrayList<>();
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final AdminClient admin;
   private final ReplicaComparator comparator = new ReplicaComparator();
-  private long lastNodeVersion;
+  private int hostCount;
   private int lastEpoch;
 
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
@@ -77,27 +80,56 @@ public final class SimulatedCluster {
     this.profile = profile;
     this.progressTimeout = progressTimeout;
     admin = new AdminClient(scheduler, network);
-    addresses =
-        IntStream.range(0, profile.nodeCount())
-            .mapToObj(nodeId -> new Address("server-" + nodeId, PORT))
-            .toList();
-    for (int nodeId = 0; nodeId < profile.nodeCount(); nodeId++) {
-      NodeOptions options =
-          new NodeOptions(
-              "simulation",
-              nodeId,
-              "zone" + nodeId,
-              addresses.get(nodeId),
-              profile.shardOptions().timeouts(),
-              profile.replacementDelay(),
-              profile.walSegmentBytes(),
-              profile.minWalBytes(),
-              profile.logCacheBytes(),
-              profile.maxDirectClients(),
-              ResourceLimits.createDefaults(heapBytes));
-      servers.add(
-          new SimulatedServer(scheduler, network, profile, comparator, options, customMachines));
+    this.network = network;
+    this.customMachines = customMachines;
+    this.heapBytes = heapBytes;
+    for (int count = 0; count < profile.nodeCount(); count++) {
+      addServer();
     }
+  }
+
+  /** Returns a stopped server with a new node id. The other nodes do not know it yet. */
+  public SimulatedServer addServer() {
+    return addServer(hostCount);
+  }
+
+  /** As {@link #addServer()}, for a server that has {@code nodeId}, a new address and no data. */
+  public SimulatedServer addServer(int nodeId) {
+    NodeOptions options =
+        new NodeOptions(
+            "simulation",
+            nodeId,
+            "zone" + nodeId,
+            new Address("server-" + hostCount++, PORT),
+            profile.shardOptions().timeouts(),
+            profile.replacementDelay(),
+            profile.walSegmentBytes(),
+            profile.minWalBytes(),
+            profile.logCacheBytes(),
+            profile.maxDirectClients(),
+            ResourceLimits.createDefaults(heapBytes));
+    SimulatedServer server =
+        new SimulatedServer(scheduler, network, profile, comparator, options, customMachines);
+    servers.add(server);
+    addresses.add(options.listenAddress());
+    return server;
+  }
+
+  /** Leaves {@code server} out of all later requests and checks. */
+  public void removeServer(SimulatedServer server) {
+    servers.remove(server);
+    addresses.remove(server.getOptions().listenAddress());
+  }
+
+  private SimulatedServer getServer(int nodeId) {
+    return servers.stream()
+        .filter(server -> server.getOptions().nodeId() == nodeId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public long getProgressTimeout() {
+    return progressTimeout;
   }
 
   public LeaderActivity getLeaderActivity() {
@@ -118,7 +150,7 @@ public final class SimulatedCluster {
 
   /** Starts the servers, creates the cluster through one of them, and waits until it is healthy. */
   public void createCluster() {
-    ClusterDescriptor descriptor = startServers();
+    ClusterDescriptor descriptor = createDescriptor(startServers());
     sendUntilDone(scheduler.drawElement(addresses), new AdminRequest.CreateCluster(descriptor));
     if (scheduler.drawBoolean(0.1)) {
       servers.forEach(this::interruptCreation);
@@ -127,23 +159,13 @@ public final class SimulatedCluster {
     waitForStatus("the new cluster is healthy", StatusRound::isHealthy);
   }
 
-  /** Starts the servers, and creates the cluster from {@code states}, as a restore does. */
-  public void restoreCluster(List<ShardState> states) {
-    ClusterDescriptor descriptor = startServers();
-    for (int nodeId = 0; nodeId < addresses.size(); nodeId++) {
-      admin.runRequests(
-          addresses.get(nodeId),
-          RestoreRequests.createRequests(descriptor, nodeId, states),
-          progressTimeout);
-    }
-    addresses.forEach(
-        address -> sendUntilDone(address, new AdminRequest.CreateCluster(descriptor)));
+  /** Returns the statuses of the started servers, which belong to no cluster yet. */
+  public List<NodeStatus> startServers() {
+    servers.forEach(SimulatedServer::endOutage);
+    return waitForStatus("all servers answer", StatusRound::hasAllNodes).nodes();
   }
 
-  /** Returns the descriptor of a new cluster. */
-  private ClusterDescriptor startServers() {
-    servers.forEach(SimulatedServer::endOutage);
-    List<NodeStatus> nodes = waitForStatus("all servers answer", StatusRound::hasAllNodes).nodes();
+  private ClusterDescriptor createDescriptor(List<NodeStatus> nodes) {
     return new ClusterDescriptor(
         scheduler.getRandom().nextLong() | 1,
         profile.shardCount(),
@@ -176,11 +198,11 @@ public final class SimulatedCluster {
   public boolean areDisksTrimmed(StatusRound status) {
     for (NodeStatus node : status.nodes()) {
       long stateBytes =
-          new StatusRound(profile, List.of(node)).sumStatistic(ShardStatistics::stateBytes);
+          new StatusRound(profile, 1, List.of(node)).sumStatistic(ShardStatistics::stateBytes);
       long maxWalBytes =
           2 * Math.max(profile.minWalBytes(), 2 * stateBytes) + 2L * profile.walSegmentBytes();
       if (node.walBytes() > maxWalBytes
-          || servers.get(node.nodeId()).getDisk().listFileNames().stream()
+          || getServer(node.nodeId()).getDisk().listFileNames().stream()
               .anyMatch(ABANDONED_FILE.asMatchPredicate())) {
         scheduler.trace(
             "node",
@@ -188,7 +210,7 @@ public final class SimulatedCluster {
             "has",
             node.walBytes(),
             "WAL bytes in",
-            servers.get(node.nodeId()).getDisk().listFileNames());
+            getServer(node.nodeId()).getDisk().listFileNames());
         return false;
       }
     }
@@ -206,6 +228,14 @@ public final class SimulatedCluster {
   /** Allows the shards to commit other entries than they have so far, after a loss of data. */
   public void forgetCommittedLogs() {
     comparator.forgetCommittedLogs();
+  }
+
+  /**
+   * Must precede a forced recovery of {@code shard}. The chosen copy and those that are saved to
+   * files apply all their entries, also uncommitted ones.
+   */
+  public void allowUncommittedEntries(int shard) {
+    comparator.allowUncommittedEntries(shard);
   }
 
   /** Makes {@code survivor} the only voter of the shards that it has, as {@code force} does. */
@@ -254,7 +284,8 @@ public final class SimulatedCluster {
                 options.listenAddress(),
                 options.zone(),
                 state,
-                ++lastNodeVersion));
+                // Above the versions that `node add` and `node remove` have counted up.
+                scheduler.takeTimestamp()));
     addresses.forEach(address -> sendUntilDone(address, request));
   }
 
@@ -263,7 +294,7 @@ public final class SimulatedCluster {
         address,
         request,
         reply -> {
-          if (!(reply instanceof AdminReply.Done)) {
+          if (!(reply instanceof AdminReply.Done) && addresses.contains(address)) {
             scheduler.schedule(MAX_POLL_INTERVAL, () -> sendUntilDone(address, request));
           }
         });
@@ -272,6 +303,7 @@ public final class SimulatedCluster {
   /** Asks every server for its status, and calls {@code onStatus} once all have had their time. */
   public void requestStatus(Consumer<StatusRound> onStatus) {
     List<AdminReply> replies = new ArrayList<>();
+    int serverCount = servers.size();
     for (SimulatedServer server : servers) {
       admin.sendRequest(
           server.getOptions().listenAddress(),
@@ -281,10 +313,11 @@ public final class SimulatedCluster {
               server.checkIncarnation(status.incarnation());
             }
             replies.add(reply);
-            if (replies.size() == servers.size()) {
+            if (replies.size() == serverCount) {
               onStatus.accept(
                   new StatusRound(
                       profile,
+                      serverCount,
                       replies.stream()
                           .filter(NodeStatus.class::isInstance)
                           .map(NodeStatus.class::cast)
@@ -313,16 +346,24 @@ public final class SimulatedCluster {
     }
   }
 
-  /** Checks that the replicas in {@code status}, which are idle and current, have equal states. */
+  /** As {@link #checkShards}, and checks the order of transactions across the shards. */
   public SequencingChecker compareReplicas(StatusRound status) {
-    List<List<byte[]>> logs = new ArrayList<>();
+    return SequencingChecker.checkLogs(checkShards(status));
+  }
+
+  /**
+   * Checks that the replicas in {@code status}, which are idle and current, have equal states.
+   * Returns their logs.
+   */
+  public List<ShardLog> checkShards(StatusRound status) {
+    List<ShardLog> logs = new ArrayList<>();
     for (int shard = 0; shard < profile.shardCount(); shard++) {
-      List<CheckedStateMachine.LogPosition> positions = new ArrayList<>();
+      List<LogPosition> positions = new ArrayList<>();
       for (NodeStatus node : status.nodes()) {
         for (AdminReply.ReplicaStatus replica : node.replicas()) {
           if (replica.shard() == shard) {
             CheckedStateMachine stateMachine =
-                Objects.requireNonNull(servers.get(node.nodeId()).getStateMachine(shard));
+                Objects.requireNonNull(getServer(node.nodeId()).getStateMachine(shard));
             stateMachine.checkState("at the end");
             positions.add(stateMachine.getPosition());
           }
@@ -333,9 +374,9 @@ public final class SimulatedCluster {
             "log agreement", "the replicas of shard " + shard + " ended at " + positions);
       }
       long logHash = positions.get(0).hash();
-      logs.add(comparator.findLog(logHash));
-      SnapshotReplayChecker.checkLog(shard, profile.shardCount(), logs.get(shard), logHash);
+      logs.add(comparator.findLog(shard, profile.shardCount(), logHash));
+      SnapshotReplayChecker.checkLog(logs.get(shard), logHash);
     }
-    return SequencingChecker.checkLogs(logs);
+    return logs;
   }
 }

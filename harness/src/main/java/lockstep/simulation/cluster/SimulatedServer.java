@@ -3,8 +3,10 @@ package lockstep.simulation.cluster;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,6 @@ import lockstep.node.Node;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.machine.ShardStateMachineFactory;
-import lockstep.simulation.cluster.CheckedStateMachine.LogPosition;
 import lockstep.simulation.environment.Host;
 import lockstep.simulation.environment.ProcessKilledError;
 import lockstep.simulation.environment.Scheduler;
@@ -359,9 +360,15 @@ public final class SimulatedServer {
     }
 
     @Override
-    public StateMachine restore(int shard, int shardCount, InputStream snapshot)
-        throws IOException {
-      LogPosition position = LogPosition.readFrom(snapshot);
+    public StateMachine restore(int shard, int shardCount, InputStream input) throws IOException {
+      PushbackInputStream prefixed = new PushbackInputStream(input, LogPosition.BYTES);
+      LogPosition position = LogPosition.readFrom(prefixed);
+      InputStream snapshot = prefixed;
+      if (position == null) {
+        byte[] seed = prefixed.readAllBytes();
+        position = comparator.recordSeed(seed);
+        snapshot = new ByteArrayInputStream(seed);
+      }
       scheduler.trace(host, "restores shard", shard, "at index", position.index());
       CheckedStateMachine restored =
           wrap(shard, delegate.restore(shard, shardCount, snapshot), position);

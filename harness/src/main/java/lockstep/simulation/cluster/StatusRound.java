@@ -1,25 +1,40 @@
 package lockstep.simulation.cluster;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.shard.ShardStatistics;
 
-/** The statuses of the nodes that answered one round of requests. */
-public record StatusRound(ClusterProfile profile, List<NodeStatus> nodes) {
+/** The statuses of the nodes that answered one round of requests to {@code serverCount} servers. */
+public record StatusRound(ClusterProfile profile, int serverCount, List<NodeStatus> nodes) {
   boolean hasAllNodes() {
-    return nodes.size() == profile.nodeCount();
+    return nodes.size() == serverCount;
   }
 
   /** Returns whether every node is up, and every shard has a leader and all its voters. */
   public boolean isHealthy() {
     return hasAllNodes() && IntStream.range(0, profile.shardCount()).allMatch(this::isShardHealthy);
+  }
+
+  /** Returns whether every node answers, belongs to the cluster, and knows of no draining node. */
+  public boolean hasNoDrain() {
+    return hasAllNodes()
+        && nodes.stream()
+            .map(NodeStatus::descriptor)
+            .allMatch(
+                descriptor ->
+                    descriptor != null
+                        && descriptor.nodes().stream()
+                            .noneMatch(node -> node.state() == NodeState.DRAINING));
   }
 
   /** Returns whether no restarted replica still has to show that its disk lacks nothing. */
@@ -61,8 +76,27 @@ public record StatusRound(ClusterProfile profile, List<NodeStatus> nodes) {
         .toList();
   }
 
-  private Optional<ReplicaStatus> findLeader(int shard) {
-    return getReplicas(shard).filter(replica -> replica.role() == ReplicaRole.LEADER).findFirst();
+  public Optional<ReplicaStatus> findLeader(int shard) {
+    return getReplicas(shard)
+        .filter(replica -> replica.role() == ReplicaRole.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::term));
+  }
+
+  /** Returns whether a leader of {@code shard} and a majority of its voters report its term. */
+  public boolean hasLeaderWithMajority(int shard) {
+    ReplicaStatus leader = findLeader(shard).orElse(null);
+    if (leader == null) {
+      return false;
+    }
+    List<Integer> voterIds =
+        leader.members().stream().filter(MemberStatus::isVoter).map(MemberStatus::nodeId).toList();
+    long runningCount =
+        nodes.stream()
+            .filter(node -> voterIds.contains(node.nodeId()))
+            .flatMap(node -> node.replicas().stream())
+            .filter(replica -> replica.shard() == shard && replica.term() == leader.term())
+            .count();
+    return 2 * runningCount > voterIds.size();
   }
 
   /** Returns whether the leaders of {@code earlier} still lead and have committed its entries. */

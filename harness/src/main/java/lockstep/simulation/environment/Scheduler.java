@@ -145,7 +145,7 @@ public final class Scheduler {
     }
   }
 
-  void addToFingerprint(long value) {
+  public void addToFingerprint(long value) {
     fingerprint = Long.rotateLeft(fingerprint ^ value, 23) * 0x9E3779B97F4A7C15L;
   }
 

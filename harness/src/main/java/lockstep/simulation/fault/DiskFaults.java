@@ -333,7 +333,7 @@ final class DiskFaults {
   private boolean applyDamage(
       SimulatedServer server, long duration, Function<SimulatedServer, String> damage) {
     int maxDamagedCount = (context.cluster.getProfile().replicaCount() - 1) / 2;
-    if (!damagedServers.contains(server) && damagedServers.size() == maxDamagedCount) {
+    if (damagedServers.size() - (damagedServers.contains(server) ? 1 : 0) >= maxDamagedCount) {
       return false;
     }
     String stopKind = context.stopServerAtRandom(server);
@@ -351,6 +351,12 @@ final class DiskFaults {
     damagedServers.add(server);
     lastDamageTime = scheduler.getTime();
     server.recordDamage();
+  }
+
+  /** Counts {@code replacement} as damaged instead of {@code lost}, whose node id it has. */
+  void transferDamage(SimulatedServer lost, SimulatedServer replacement) {
+    recordDamage(replacement);
+    damagedServers.remove(lost);
   }
 
   /** Polls until the cluster is healthy twice in a row, and has committed that membership. */

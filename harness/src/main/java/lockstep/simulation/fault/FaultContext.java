@@ -5,6 +5,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
@@ -110,6 +111,20 @@ final class FaultContext {
 
   void recordFaultOfAllClients(long duration) {
     workload.recordFaultOfAllClients(duration + RECOVERY_DURATION);
+  }
+
+  /** Records a fault of all clients that lasts until the returned action runs. */
+  Runnable startFaultOfAllClients() {
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    extendFaultOfAllClients(hasEnded);
+    return () -> hasEnded.set(true);
+  }
+
+  private void extendFaultOfAllClients(AtomicBoolean hasEnded) {
+    if (!hasEnded.get()) {
+      recordFaultOfAllClients(SECOND);
+      scheduler.schedule(SECOND, () -> extendFaultOfAllClients(hasEnded));
+    }
   }
 
   /**

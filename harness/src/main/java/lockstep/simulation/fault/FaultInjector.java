@@ -4,27 +4,29 @@ import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import lockstep.admin.client.ClusterLayout;
+import lockstep.recovery.BackupFile;
+import lockstep.recovery.ClusterRestore;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.workload.SimulatedWorkload;
 
-/**
- * Injects overlapping faults at random. Each seed uses its own subset of the kinds of fault, so
- * that a bug which needs many faults of one kind, or none of another, is found too.
- */
+/** Injects overlapping faults at random, and runs the commands of an operator among them. */
 public final class FaultInjector {
+  /** The probability of each further change of membership or forced recovery. */
+  private static final double COMMAND_PROBABILITY = 0.25;
+
   private final Scheduler scheduler;
   private final FaultContext context;
   private final NetworkFaults networkFaults;
   private final DiskFaults diskFaults;
-  private final List<Runnable> weightedFaults = new ArrayList<>();
+  private final FaultMix mix;
+  private final CommandRunner commands;
 
-  /** Creates an injector for {@code cluster}, which must be healthy. */
+  /** Creates an injector for {@code cluster}, whose servers must be running. */
   public FaultInjector(
       Scheduler scheduler,
       SimulatedNetwork network,
@@ -36,45 +38,43 @@ public final class FaultInjector {
     ProcessFaults processFaults = new ProcessFaults(context, network);
     networkFaults = new NetworkFaults(context, network);
     diskFaults = new DiskFaults(context, networkFaults);
-    List<Runnable> faults =
-        List.of(
-            processFaults::crashServer,
-            processFaults::cutPowerOfServer,
-            processFaults::moveServer,
-            processFaults::cutPowerOfAllServers,
-            processFaults::cutPowerAfterStall,
-            processFaults::interruptRecovery,
-            processFaults::pauseServer,
-            processFaults::transferLeadership,
-            processFaults::drainServer,
-            processFaults::jumpClock,
-            processFaults::driftClock,
-            processFaults::replaceClient,
-            processFaults::pauseClient,
-            () -> networkFaults.partitionServers(false),
-            () -> networkFaults.partitionServers(true),
-            networkFaults::isolateLeaderWithReader,
-            networkFaults::partitionPair,
-            networkFaults::partitionClient,
-            networkFaults::partitionGateway,
-            networkFaults::delayPackets,
-            networkFaults::resetConnections,
-            diskFaults::slowDownDisk,
-            diskFaults::fillDisk,
-            diskFaults::failSync,
-            diskFaults::damageDisk);
-    double probability = scheduler.drawElement(List.of(0.15, 0.4, 0.9));
-    weightedFaults.add(scheduler.drawElement(faults));
-    for (Runnable fault : faults) {
-      if (scheduler.drawBoolean(probability)) {
-        weightedFaults.addAll(Collections.nCopies(scheduler.getRandom().nextInt(1, 5), fault));
-      }
-    }
+    mix = new FaultMix(scheduler, processFaults, networkFaults, diskFaults);
+    commands = new CommandRunner(context, network);
   }
 
-  /** Runs the simulation under faults for some seconds, and then ends them all. */
+  /** Creates the cluster from {@code backup} under faults, and then ends them all. */
+  public void restoreWithFaults(BackupFile backup) {
+    ClusterLayout layout = new ClusterLayout(null, context.cluster.getProfile().replicaCount());
+    commands.runCommand(
+        "init --restore",
+        mix.selectServerFaults(FaultMix.Impact.RESTART),
+        admin -> ClusterRestore.restoreCluster(admin, backup, layout));
+    context.endAllFaults();
+  }
+
+  /**
+   * Runs the simulation of a healthy cluster under faults for some seconds, and then ends them all.
+   */
   public void runWithFaults() {
-    long endTime = scheduler.getTime() + scheduler.drawLogUniform(2 * SECOND, 10 * SECOND);
+    injectRandomFaults(scheduler.drawLogUniform(2 * SECOND, 10 * SECOND));
+    while (scheduler.drawBoolean(COMMAND_PROBABILITY)) {
+      if (scheduler.drawBoolean(0.5)) {
+        new MembershipChanges(context, diskFaults, commands, mix).changeServers();
+      } else {
+        new ForcedRecoveryFault(context, networkFaults, diskFaults, commands, mix).runOutage();
+      }
+      if (context.workload.allowsLostWrites()) {
+        return;
+      }
+      injectRandomFaults(scheduler.drawLogUniform(100 * MILLISECOND, 3 * SECOND));
+    }
+    runOutages();
+    context.endAllFaults();
+  }
+
+  private void injectRandomFaults(long duration) {
+    List<Runnable> weightedFaults = mix.selectFaults(FaultMix.Impact.RECONFIGURATION);
+    long endTime = scheduler.getTime() + duration;
     long maxInterval = scheduler.drawLogUniform(150 * MILLISECOND, 2 * SECOND);
     double observedDamageProbability = scheduler.drawBoolean(0.2) ? 0.1 : 0;
     while (scheduler.getTime() < endTime) {
@@ -92,6 +92,10 @@ public final class FaultInjector {
       }
     }
     scheduler.runFor(scheduler.getRandom().nextLong(maxInterval));
+  }
+
+  /** Runs some of the outages that have checks of their own. */
+  private void runOutages() {
     if (scheduler.drawBoolean(0.15)) {
       diskFaults.rollBackDiskUnobserved();
     } else if (scheduler.drawBoolean(0.2)) {
@@ -107,14 +111,14 @@ public final class FaultInjector {
     if (scheduler.drawBoolean(0.15)) {
       LinkFailure.runOutage(context, networkFaults);
     }
-    if (profile.nodeCount() > profile.replicaCount() && scheduler.drawBoolean(0.25)) {
+    if (context.cluster.getServers().size() > profile.replicaCount()
+        && scheduler.drawBoolean(0.25)) {
       MajorityLossFault.runOutage(context);
     }
-    if (profile.nodeCount() == profile.replicaCount()
+    if (context.cluster.getServers().size() == profile.replicaCount()
         && profile.replicaCount() >= 3
         && scheduler.drawBoolean(0.1)) {
       SecondRestartFault.runOutage(context);
     }
-    context.endAllFaults();
   }
 }

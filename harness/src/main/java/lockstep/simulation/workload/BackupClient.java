@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,16 +23,19 @@ import lockstep.admin.client.AdminExchange;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.link.Epochs;
 import lockstep.shard.link.Link;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
+import lockstep.simulation.cluster.LogPosition;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedLoop;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
 import lockstep.transport.Address;
 import lockstep.transport.Network;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes backups while the faults run. Each complete backup enters the history as a transaction that
@@ -42,27 +46,24 @@ final class BackupClient {
   private static final long TIMEOUT = 2 * Scheduler.SECOND;
   private static final int PAUSE_MILLIS = 100;
 
-  /** The size of the log position that the simulator stores in front of each snapshot. */
-  private static final int SNAPSHOT_PREFIX_BYTES = 2 * Long.BYTES;
-
   private final Scheduler scheduler;
   private final SimulatedLoop loop;
   private final Network network;
   private final List<Address> addresses;
-  private final List<Key> keys;
+  private final WorkloadProfile profile;
   private final HistoryRecorder history;
   private boolean isStopped;
-  private List<ShardState> lastStates = List.of();
+  private @Nullable CapturedBackup lastBackup;
 
   BackupClient(
       Scheduler scheduler,
       SimulatedNetwork simulatedNetwork,
       List<Address> addresses,
-      List<Key> keys,
+      WorkloadProfile profile,
       HistoryRecorder history) {
     this.scheduler = scheduler;
     this.addresses = addresses;
-    this.keys = keys;
+    this.profile = profile;
     this.history = history;
     SimulatedProcess process =
         new SimulatedProcess(scheduler, "backup", 10 * Scheduler.MICROSECOND);
@@ -79,9 +80,8 @@ final class BackupClient {
     }
   }
 
-  /** Returns the states of the last complete backup, ready for a restore, or an empty list. */
-  List<ShardState> getLastStates() {
-    return lastStates;
+  @Nullable CapturedBackup findLastBackup() {
+    return lastBackup;
   }
 
   void stop() {
@@ -97,6 +97,7 @@ final class BackupClient {
     private final Map<Integer, AdminExchange> leaders = new TreeMap<>();
 
     private final List<ShardState> states = new ArrayList<>();
+    private final List<byte[]> snapshots = new ArrayList<>();
     private int shardCount;
     private long captureTime;
 
@@ -177,7 +178,10 @@ final class BackupClient {
             byte[] data = ((AdminReply.Chunk) reply).data();
             content.writeBytes(data);
             if (data.length == 0) {
-              states.add(decodeState(shard, content.toByteArray()));
+              byte[] snapshot =
+                  Arrays.copyOfRange(content.toByteArray(), LogPosition.BYTES, content.size());
+              snapshots.add(snapshot);
+              states.add(decodeState(shard, snapshot));
               content.reset();
             }
             readChunk(content);
@@ -187,21 +191,22 @@ final class BackupClient {
     private ShardState decodeState(int shard, byte[] snapshot) {
       try {
         return ShardStateMachineFactory.readState(
-            shard,
-            shardCount,
-            new ByteArrayInputStream(snapshot, SNAPSHOT_PREFIX_BYTES, snapshot.length));
+            shard, shardCount, new ByteArrayInputStream(snapshot));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
     }
 
     private void recordCut() {
+      if (isStopped) {
+        return;
+      }
       states.forEach(this::checkOutboxes);
       BackupDecisions decisions = new BackupDecisions();
       states.forEach(decisions::addOutboxes);
       states.forEach(decisions::prepareRestore);
       List<HistoryEvent.Access> accesses = new ArrayList<>();
-      for (Key key : keys) {
+      for (Key key : profile.keys) {
         StoredObject object =
             states.get(key.name().getShard(shardCount)).objects.findObject(key.name());
         accesses.add(new HistoryEvent.Access(ProgramRun.decodeVersion(key, object), false));
@@ -211,19 +216,27 @@ final class BackupClient {
           throw new ViolationException("backup", "shard " + state.shard + " keeps a delivery");
         }
       }
-      if (!isStopped) {
-        long id = history.takeId();
-        history.addEvent(new HistoryEvent.Invoked(id, CLIENT_ID, startTime, List.of()));
-        history.addEvent(new HistoryEvent.Committed(id, captureTime, accesses, List.of()));
-        lastStates = states;
-      }
+      long id = history.takeId();
+      history.addEvent(new HistoryEvent.Invoked(id, CLIENT_ID, startTime, List.of()));
+      history.addEvent(new HistoryEvent.Committed(id, captureTime, accesses, List.of()));
+      lastBackup =
+          new CapturedBackup(
+              snapshots,
+              startTime,
+              captureTime,
+              accesses.stream().map(HistoryEvent.Access::version).toList(),
+              profile,
+              history);
     }
 
     private void checkOutboxes(ShardState source) {
       for (ShardState target : states) {
         Link link = source.links.getLink(target.shard);
         long receivedCount = target.links.getLink(source.shard).getReceivedCount();
-        if (receivedCount < link.getFirstOutboxSequence() || receivedCount > link.getSentCount()) {
+        // After a forced recovery, the two ends of a link restart one after the other.
+        if (Epochs.getEpoch(receivedCount) == Epochs.getEpoch(link.getSentCount())
+            && (receivedCount < link.getFirstOutboxSequence()
+                || receivedCount > link.getSentCount())) {
           throw new ViolationException(
               "backup",
               "shard %d has received %d commands, but the outbox of shard %d holds %d to %d"

@@ -8,12 +8,21 @@ import lockstep.simulation.environment.Scheduler;
 
 /** Collects the history of a simulation, and issues its ids. */
 final class HistoryRecorder {
+  private static final long IDS_PER_GENERATION = 10_000_000;
+
   final List<HistoryEvent> events = new ArrayList<>();
   private final Scheduler scheduler;
   private long lastId;
 
-  HistoryRecorder(Scheduler scheduler) {
+  /** Whether a forced recovery may have lost acknowledged writes, and parts of transactions. */
+  boolean allowsLostWrites;
+
+  /**
+   * The recorders of one cluster differ in {@code generation}, and so in the ids that they issue.
+   */
+  HistoryRecorder(Scheduler scheduler, int generation) {
     this.scheduler = scheduler;
+    lastId = generation * IDS_PER_GENERATION;
   }
 
   /** Returns a new id for an operation, a channel value or a watch. */

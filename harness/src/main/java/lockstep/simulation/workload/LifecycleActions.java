@@ -21,7 +21,7 @@ import lockstep.simulation.environment.Scheduler;
 
 /** One client's scans, and its objects and channels with a TTL. */
 final class LifecycleActions {
-  private static final String EXPIRING_PREFIX = "expiring/";
+
   private static final long MAX_TTL_MILLIS = 2000;
 
   /** About the time by which a deletion follows the end of its TTL. */
@@ -31,10 +31,12 @@ final class LifecycleActions {
 
   private final ClientContext context;
   private final Scheduler scheduler;
+  private final String expiringPrefix;
 
   LifecycleActions(ClientContext context) {
     this.context = context;
     scheduler = context.scheduler;
+    expiringPrefix = context.profile.namePrefix + "expiring/";
   }
 
   /** Starts actions at random intervals, until the client is finishing. */
@@ -63,7 +65,7 @@ final class LifecycleActions {
   }
 
   private void requestTtl(long key, boolean isCreation) {
-    ObjectName name = ObjectName.of(EXPIRING_PREFIX + key);
+    ObjectName name = ObjectName.of(expiringPrefix + key);
     TimeToLive ttl =
         key > 0 && scheduler.drawBoolean(0.15)
             ? TimeToLive.UNLIMITED
@@ -126,7 +128,7 @@ final class LifecycleActions {
     Set<ObjectName> channels = new LinkedHashSet<>();
     for (HistoryEvent event : context.history.events) {
       if (event instanceof HistoryEvent.TtlRequested request && request.key() < 0) {
-        channels.add(ObjectName.of(EXPIRING_PREFIX + request.key()));
+        channels.add(ObjectName.of(expiringPrefix + request.key()));
       }
     }
     for (ObjectName channel : channels) {
@@ -144,13 +146,13 @@ final class LifecycleActions {
     long startTime = scheduler.takeTimestamp();
     SimulatedScan.start(
         context,
-        EXPIRING_PREFIX,
+        expiringPrefix,
         entries -> {
           List<Long> keys =
               entries.stream()
                   .map(
                       entry ->
-                          Long.valueOf(entry.name().toString().substring(EXPIRING_PREFIX.length())))
+                          Long.valueOf(entry.name().toString().substring(expiringPrefix.length())))
                   .toList();
           context.history.addEvent(
               new HistoryEvent.Scanned(startTime, scheduler.takeTimestamp(), keys));
@@ -163,7 +165,7 @@ final class LifecycleActions {
     long startTime = scheduler.takeTimestamp();
     SimulatedScan.start(
         context,
-        "key",
+        context.profile.namePrefix + "key",
         entries -> {
           // The collector throws if a name is repeated.
           Map<ObjectName, Version> versions =

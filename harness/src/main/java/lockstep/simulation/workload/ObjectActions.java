@@ -146,7 +146,7 @@ final class ObjectActions {
     @Override
     public void handleAbsent() {
       watches.remove(this);
-      if (lastVersion != null && !isMirror) {
+      if (lastVersion != null && !isMirror && !context.history.allowsLostWrites) {
         throw new ViolationException("watch", "watch " + id + " reported a deletion of its key");
       }
     }

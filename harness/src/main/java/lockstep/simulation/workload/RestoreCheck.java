@@ -1,12 +1,13 @@
 package lockstep.simulation.workload;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
-import lockstep.shard.state.ShardState;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
@@ -14,38 +15,33 @@ import lockstep.transport.Address;
 
 /**
  * Runs transactions on a restored cluster from its first moment, and checks that their writes
- * continue each key from its version in the backup.
+ * continue each key from its version in the backup. It also empties the channels, and checks their
+ * values.
  */
 public final class RestoreCheck {
   private static final int TRANSACTION_COUNT = 40;
 
-  /** The {@code states} of a backup, ready for a restore, and the {@code keys} of its workload. */
-  public static final class Backup {
-    public final List<ShardState> states;
-    private final List<Key> keys;
-
-    Backup(List<ShardState> states, List<Key> keys) {
-      this.states = states;
-      this.keys = keys;
-    }
-  }
-
-  private final Backup backup;
+  private final CapturedBackup backup;
+  private final SimulatedClient client;
   private final ClientContext context;
   private final ObjectActions objects;
 
   /** Submits the transactions, which wait until the cluster at {@code addresses} exists. */
   public RestoreCheck(
-      Scheduler scheduler, SimulatedNetwork network, List<Address> addresses, Backup backup) {
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      List<Address> addresses,
+      CapturedBackup backup,
+      int generation) {
     this.backup = backup;
-    SimulatedClient client =
+    client =
         new SimulatedClient(
             0,
             scheduler,
             network,
             addresses,
-            new WorkloadProfile(scheduler),
-            new HistoryRecorder(scheduler));
+            new WorkloadProfile(scheduler, generation),
+            new HistoryRecorder(scheduler, generation));
     context = client.context;
     objects = client.objects;
     context.isFinishing = true;
@@ -53,7 +49,7 @@ public final class RestoreCheck {
       TransactionBuilder transaction = new TransactionBuilder(context);
       transaction.addPredictedWrites(
           IntStream.range(0, 3)
-              .mapToObj(unused -> scheduler.drawElement(backup.keys))
+              .mapToObj(unused -> scheduler.drawElement(backup.profile.keys))
               .distinct()
               .toList());
       transaction.submitTransaction(result -> {});
@@ -63,9 +59,32 @@ public final class RestoreCheck {
   /** Runs the simulation until the transactions have ended, and checks every key. */
   public void checkKeys(long timeout) {
     waitForOperations(timeout);
-    backup.keys.forEach(key -> objects.readObject(key, key.name()));
+    backup.profile.keys.forEach(key -> objects.readObject(key, key.name()));
     waitForOperations(timeout);
-    backup.keys.forEach(this::checkVersions);
+    backup.versions.forEach(this::checkVersions);
+  }
+
+  /** Starts to take and acknowledge every value of the backup's channels. */
+  public void drainChannels() {
+    for (WorkloadProfile.Channel channel : backup.profile.channels) {
+      for (int count = 0; count < SimulatedWorkload.DRAIN_TAKES_PER_CHANNEL; count++) {
+        client.channels.drainChannel(channel);
+      }
+    }
+  }
+
+  /** Checks the values of the channels, which must be empty by now, and closes the client. */
+  public void checkChannels(long timeout) {
+    client.channels.stopDraining();
+    waitForOperations(timeout);
+    client.closeClient();
+    Set<Long> values = new HashSet<>();
+    for (HistoryEvent event : context.history.events) {
+      if (event instanceof HistoryEvent.Delivered delivered) {
+        values.add(delivered.value());
+      }
+    }
+    backup.checkChannelValues(values);
   }
 
   private void waitForOperations(long timeout) {
@@ -76,22 +95,34 @@ public final class RestoreCheck {
     }
   }
 
-  /** Each write saw the version before its own, and the final read saw the last. */
-  private void checkVersions(Key key) {
+  /**
+   * Each write saw the version before its own, and the final read saw the last. Only a write whose
+   * session expired during the restore may leave a gap.
+   */
+  private void checkVersions(HistoryEvent.Version first) {
     List<Long> numbers = new ArrayList<>();
+    Set<Long> unknownIds = new HashSet<>();
     for (HistoryEvent event : context.history.events) {
-      if (event instanceof HistoryEvent.Committed committed) {
+      if (event instanceof HistoryEvent.Invoked invoked
+          && invoked.effects().stream()
+              .anyMatch(
+                  effect -> effect instanceof Effect.Write write && write.key() == first.key())) {
+        unknownIds.add(invoked.operationId());
+      } else if (event instanceof HistoryEvent.NotApplied notApplied) {
+        unknownIds.remove(notApplied.operationId());
+      } else if (event instanceof HistoryEvent.Committed committed) {
+        unknownIds.remove(committed.operationId());
         committed.accesses().stream()
-            .filter(access -> access.version().key() == key.id())
+            .filter(access -> access.version().key() == first.key())
             .forEach(access -> numbers.add(access.version().number()));
       }
     }
     numbers.sort(null);
-    ShardState state = backup.states.get(key.name().getShard(backup.states.size()));
-    long first = ProgramRun.decodeVersion(key, state.objects.findObject(key.name())).number();
-    if (!numbers.equals(LongStream.range(first, first + numbers.size()).boxed().toList())) {
+    long endNumber = first.number() + numbers.size() + unknownIds.size();
+    if (Set.copyOf(numbers).size() < numbers.size()
+        || numbers.stream().anyMatch(number -> number < first.number() || number >= endNumber)) {
       throw new ViolationException(
-          "restore", key + " has version " + first + " in the backup, and then had " + numbers);
+          "restore", "the backup has " + first + ", and the key then had " + numbers);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.object.WatchTable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients of a simulation, and the history that they record. */
 public final class SimulatedWorkload {
-  private static final int DRAIN_TAKES_PER_CHANNEL = 4;
+  static final int DRAIN_TAKES_PER_CHANNEL = 4;
 
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
@@ -31,18 +32,23 @@ public final class SimulatedWorkload {
   private @Nullable BackupClient backups;
   private long commonFaultEndTime;
 
-  /** Creates a workload whose operations must end within {@code progressTimeout} of healing. */
+  /**
+   * Creates a workload whose operations must end within {@code progressTimeout} of healing.
+   *
+   * @param generation the number of workloads whose objects the cluster has already
+   */
   public SimulatedWorkload(
       Scheduler scheduler,
       SimulatedNetwork network,
       List<Address> serverAddresses,
-      long progressTimeout) {
+      long progressTimeout,
+      int generation) {
     this.scheduler = scheduler;
     this.network = network;
     this.serverAddresses = serverAddresses;
     this.progressTimeout = progressTimeout;
-    profile = new WorkloadProfile(scheduler);
-    history = new HistoryRecorder(scheduler);
+    profile = new WorkloadProfile(scheduler, generation);
+    history = new HistoryRecorder(scheduler, generation);
     scheduler.trace("workload", profile);
   }
 
@@ -50,8 +56,32 @@ public final class SimulatedWorkload {
     return history.events;
   }
 
+  /** Checks the history so far, unless it may lack writes. */
+  public void checkHistory() {
+    if (!history.allowsLostWrites) {
+      HistoryChecker.checkHistory(history.events, this::allowsWatchSkip);
+    }
+  }
+
+  /** Checks the history for the last time. The clients go on, and must still make progress. */
+  public void allowLostWrites() {
+    checkHistory();
+    history.allowsLostWrites = true;
+    stopBackups();
+  }
+
+  public boolean allowsLostWrites() {
+    return history.allowsLostWrites;
+  }
+
+  private void stopBackups() {
+    if (backups != null) {
+      backups.stop();
+    }
+  }
+
   /** The {@link lockstep.checker.WatchSkipRule} of this workload. */
-  public boolean allowsWatchSkip(long distance, List<Long> writerIds) {
+  private boolean allowsWatchSkip(long distance, List<Long> writerIds) {
     return writerIds.stream().mapToLong(profile::getPaddingBytes).sum()
         > WatchTable.MAX_BUFFERED_BYTES;
   }
@@ -83,16 +113,14 @@ public final class SimulatedWorkload {
       addClient();
     }
     if (scheduler.drawBoolean(0.3)) {
-      backups = new BackupClient(scheduler, network, serverAddresses, profile.keys, history);
+      backups = new BackupClient(scheduler, network, serverAddresses, profile, history);
       backups.startBackup();
     }
   }
 
   /** Returns the last complete backup, or null. */
-  public RestoreCheck.@Nullable Backup findLastBackup() {
-    return backups == null || backups.getLastStates().isEmpty()
-        ? null
-        : new RestoreCheck.Backup(backups.getLastStates(), profile.keys);
+  public @Nullable CapturedBackup findLastBackup() {
+    return backups == null ? null : backups.findLastBackup();
   }
 
   public SimulatedClient addClient() {
@@ -136,9 +164,7 @@ public final class SimulatedWorkload {
 
   /** Stops new actions, starts a client that empties the channels, and waits for the rest. */
   public void finishOperations() {
-    if (backups != null) {
-      backups.stop();
-    }
+    stopBackups();
     SimulatedClient drainer = createClient();
     clients.forEach(client -> client.context.isFinishing = true);
     for (WorkloadProfile.Channel channel : profile.channels) {

@@ -172,7 +172,7 @@ final class TransactionBuilder {
       if (output.operationId() != id) {
         throw ClientContext.createUnexpectedResult(id, output);
       }
-      if (!output.mismatchedMirrorIds().isEmpty()) {
+      if (!output.mismatchedMirrorIds().isEmpty() && !context.history.allowsLostWrites) {
         throw new ViolationException("atomicity", "a key and its mirror differ in " + output);
       }
       context.recordCommit(id, output.accesses(), output.refusedValues());

@@ -63,6 +63,7 @@ final class WorkloadProfile {
     }
   }
 
+  final String namePrefix;
   final List<Key> keys;
   final List<Channel> channels;
   final int clientCount;
@@ -81,7 +82,9 @@ final class WorkloadProfile {
   private final int maxPaddingBytes;
   private final Map<Long, Integer> paddingBytesByOperation = new HashMap<>();
 
-  WorkloadProfile(Scheduler scheduler) {
+  /** The profiles of one cluster differ in {@code generation}, and so in all their names. */
+  WorkloadProfile(Scheduler scheduler, int generation) {
+    namePrefix = generation + "/";
     this.scheduler = scheduler;
     random = scheduler.getRandom();
     keys =
@@ -109,7 +112,7 @@ final class WorkloadProfile {
   }
 
   private ObjectName drawName(String prefix, int id) {
-    return ObjectName.of(prefix + id + "/" + random.nextInt(1000));
+    return ObjectName.of(namePrefix + prefix + id + "/" + random.nextInt(1000));
   }
 
   private Key drawKey(int id) {

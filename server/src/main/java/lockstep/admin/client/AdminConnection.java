@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import lockstep.admin.AdminReply;
@@ -18,7 +17,6 @@ import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.transport.Address;
 import lockstep.transport.EventLoop;
-import lockstep.transport.Network;
 
 /** A connection to one server that carries one request at a time. */
 public final class AdminConnection implements Closeable {
@@ -34,8 +32,8 @@ public final class AdminConnection implements Closeable {
   private final AdminExchange exchange = new AdminExchange();
 
   AdminConnection(AdminEnvironment environment, Address address) {
- loop = environment.loop();
- clock = environment.clock();
+    loop = environment.loop();
+    clock = environment.clock();
     this.address = address;
     environment.network().connect(address, 0, loop, exchange);
   }

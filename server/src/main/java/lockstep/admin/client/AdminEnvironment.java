@@ -8,7 +8,11 @@ import lockstep.transport.Network;
 
 /** All that a {@link ClusterAdmin} uses of its process. {@code onClose} stops {@code loop}. */
 public record AdminEnvironment(
-    Network network, EventLoop loop, BlockingClock clock, RandomGenerator random, Runnable onClose) {
+    Network network,
+    EventLoop loop,
+    BlockingClock clock,
+    RandomGenerator random,
+    Runnable onClose) {
 
   static AdminEnvironment createDefault(Network network) {
     NettyEventLoop loop =
@@ -17,6 +21,7 @@ public record AdminEnvironment(
             NettyEventLoop.DEFAULT_STACK_BYTES,
             /* isDaemon= */ true,
             Throwable::printStackTrace);
-    return new AdminEnvironment(network, loop, BlockingClock.SYSTEM, new SecureRandom(), loop::close);
+    return new AdminEnvironment(
+        network, loop, BlockingClock.SYSTEM, new SecureRandom(), loop::close);
   }
 }

@@ -22,7 +22,6 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.transport.Address;
-import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
 import lockstep.transport.Network;
 
@@ -175,7 +174,8 @@ public final class ClusterAdmin implements Closeable {
   public ClusterStatus awaitStatus(
       String subject, Duration timeout, Predicate<ClusterStatus> condition) throws IOException {
     AtomicReference<ClusterStatus> latest = new AtomicReference<>();
-    Polling.waitUntil(getClock(), 
+    Polling.waitUntil(
+        getClock(),
         subject,
         timeout,
         () -> {
@@ -244,7 +244,8 @@ public final class ClusterAdmin implements Closeable {
 
   /** Waits for servers that may still be starting. A refusal is left to the next request. */
   public void awaitListening(Collection<Address> addresses) throws IOException {
-    Polling.waitUntil(getClock(), 
+    Polling.waitUntil(
+        getClock(),
         "the servers to start",
         START_TIMEOUT,
         () -> {

@@ -1,14 +1,13 @@
 package lockstep.admin.client;
 
-import java.util.random.RandomGenerator;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.Founder;
@@ -50,7 +49,8 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
   }
 
   /** Returns the descriptor that the surveyed servers have, or else a new one. */
-  ClusterDescriptor planDescriptor(ClusterAdmin.Survey survey, RandomGenerator random) throws IOException {
+  ClusterDescriptor planDescriptor(ClusterAdmin.Survey survey, RandomGenerator random)
+      throws IOException {
     if (!survey.failures().isEmpty()) {
       throw new IOException(
           "every server must be running to create the cluster; no answer from "

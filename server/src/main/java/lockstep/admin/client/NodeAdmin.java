@@ -92,7 +92,8 @@ public final class NodeAdmin {
       }
       publishNode(status, node.withState(NodeState.DRAINING));
     }
-    Polling.waitUntil(admin.getClock(), 
+    Polling.waitUntil(
+        admin.getClock(),
         "node " + nodeId + " to drain",
         timeout,
         () -> {

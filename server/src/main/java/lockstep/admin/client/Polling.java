@@ -1,7 +1,6 @@
 package lockstep.admin.client;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +27,8 @@ public final class Polling {
     waitUntil(BlockingClock.SYSTEM, subject, timeout, condition);
   }
 
-  static void waitUntil(BlockingClock clock, String subject, Duration timeout, Condition condition) throws IOException {
+  static void waitUntil(BlockingClock clock, String subject, Duration timeout, Condition condition)
+      throws IOException {
     long startNanos = clock.nanoTime();
     Duration nextReport = PROGRESS_INTERVAL;
     for (String state; (state = condition.describeMismatch()) != null; ) {
@@ -41,7 +41,9 @@ public final class Polling {
         LOGGER.info("Waiting for {}: {}", subject, state);
         nextReport = elapsed.plus(PROGRESS_INTERVAL);
       }
-      clock.sleep(Duration.ofMillis(Math.min(MIN_DELAY_MILLIS + elapsed.toMillis() / 50, MAX_DELAY_MILLIS)));
+      clock.sleep(
+          Duration.ofMillis(
+              Math.min(MIN_DELAY_MILLIS + elapsed.toMillis() / 50, MAX_DELAY_MILLIS)));
     }
   }
 }
