@@ -1,6 +1,6 @@
 # alts! on a remote channel
 
-The poll timeout, the lookahead, the sweep and unbuffered puts below are [superseded](takes-end-with-an-answer.md).
+**Replaced in part.** A sent take now [ends with an answer or an exception](takes-end-with-an-answer.md), so the poll timeout, the lookahead, the sweep and the unbuffered puts below are gone.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Channels in the shard state machine
 
+**Replaced in part.** [Turns](turns-for-transactional-puts.md) have replaced the overfill of a buffer by a transaction. An unbuffered channel now refuses the put of a transaction and that of an `alts!`.
+
 ## Problem
 
 A channel must hand each value to one taker at a time, in FIFO order, and redeliver only when the taker fails. One channel's

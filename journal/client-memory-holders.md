@@ -9,7 +9,7 @@ at most 4 of 150 small tasks within 2 s. The same held for the other shares: pen
 
 | Option | Outcome |
 |---|---|
-| A holder may use only as much as is still free | One channel would get half of what it gets today, and one value of 4 MiB can overshoot the rest. Not built. |
+| A holder may use only as much as is still free | One channel would get half of what it gets now, and one value of 4 MiB can overshoot the rest. Not built. |
 | A holder with nothing always gets one item | The total has no bound with many channels. Not built. |
 | A reserve of half a share, of which each holder may use an eighth of what is left | Chosen. One holder gets what it got before, and the total stays bounded. |
 

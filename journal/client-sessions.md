@@ -1,5 +1,7 @@
 # The client's sessions
 
+**Replaced in part.** With [gateways](data-path.md), a client no longer connects to every replica, and resends to a new leader right behind its `Attach`. [One queue per channel](channel-queue.md) orders channel operations.
+
 ## Problem
 
 A client must apply each request once across failovers, say truthfully whether a failed request was

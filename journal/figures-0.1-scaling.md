@@ -1,5 +1,7 @@
 # Scaling of release 0.1
 
+**Replaced.** [Performance](../docs/performance.md) has the figures of later releases.
+
 Lockstep misses its scaling targets on the hardware below. On 30 servers the dispatch job reaches 21% of linear, or 32% with
 few clients, and transfers on uniform keys reach 42%. Every run in the tables passed its audit.
 

@@ -1,5 +1,7 @@
 # Figures of release 0.1
 
+**Replaced.** [Performance](../docs/performance.md) has the figures of later releases.
+
 Lockstep holds the dispatch job at 30,000 tasks a second with nothing lost or doubled. It meets its latency target on one quiet machine,
 and **misses it on separate machines and during membership changes**. Unless noted, the figures are from commit a00752c.
 Every run on this page synced to disk, and each that finished passed its audit. [Benchmarks](../docs/benchmarks.md) defines the workloads and

@@ -1,5 +1,7 @@
 # Forced recovery, and moving disks
 
+**Replaced in part.** [`force` is final](final-force.md), and a replica that it does not choose is saved before it is deleted. The epochs and the restart of links stay.
+
 ## Problem
 
 A shard that continues from one survivor forgets an unknown suffix of its log, but others remember it. Clients have seen

@@ -3,7 +3,7 @@
 ## Problem
 
 A log replays correctly only by the rules that wrote it. Up to 0.3.0 those rules stayed in the live code, as version tests in ten files.
-Format 4 deletes a dozen commands and operations, and the next redesign changes the rest. An upgrade must still need no backup and no
+Format 4 deletes a dozen commands and operations, and later formats will change the rest. An upgrade must still need no backup and no
 clean stop, and a follower may apply old entries long after its leader has moved on.
 
 ## Decision
@@ -39,7 +39,7 @@ to `ValueQueue` for this. No value is copied or encoded again. Whoever changes o
 | Require a clean stop, or a backup and restore | A cluster that has crashed could not be upgraded, and a lagging follower still has old entries |
 | Copy the packages of 0.3.0 | Over 6,000 lines, with sessions and watches, and a conversion for every parked request and result |
 | Subclasses or hooks in the live tables | Perhaps half the lines, but live code would keep a seam for each old rule, and every change to it could alter a replay |
-| Share the tables of transactions too | About 600 lines fewer today. They are the first that the redesign replaces |
+| Share the tables of transactions too | About 600 lines fewer. They are the most likely to change in the next format |
 | Write no snapshot before the conversion | About 200 lines fewer. A shard without a majority would then keep the shared WAL from being shortened |
 | Convert through a snapshot of format 4 | Twice the heap for the values, at the start of a server |
 

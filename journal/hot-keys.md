@@ -1,6 +1,6 @@
 # Hot keys
 
-[Sequencing](sequencing.md) has replaced the locks, redirects and key loads of this entry.
+**Replaced in part.** [Sequencing](sequencing.md) has replaced the locks, redirects and key loads of this entry.
 
 ## Problem
 

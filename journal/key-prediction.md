@@ -1,5 +1,7 @@
 # Predicting the keys of a transaction
 
+**Replaced in part.** A delivery is now [identified by an object](delivery-identity.md), so no transaction is submitted again to find one. The prediction of keys stays.
+
 ## Problem
 
 A transaction is ordered on its keys before it runs, but `ls/dosync` takes arbitrary code. A key that

@@ -1,3 +1,4 @@
+# Benchmarks of other systems
 
 ## Ratis did not start
 

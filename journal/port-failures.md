@@ -1,5 +1,7 @@
 # Failures on a core.async port
 
+**Replaced in part.** A `close!` now [passes the puts that a shortage refuses](channel-queue.md), and each share of memory has [a reserve](client-memory-holders.md).
+
 ## Problem
 
 A core.async port can complete an operation only with a value, and nil or false means "closed". Every

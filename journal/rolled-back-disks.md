@@ -1,5 +1,7 @@
 # Rolled-back disks without a witness
 
+**Replaced in part.** [Restart proofs](restart-proofs.md) have replaced the witness. The comparison of logs and the acceptance of the risk stay.
+
 ## Problem
 
 Three servers; node 2 is down while nodes 0 and 1 acknowledge 100 writes. Both stop, node 1's volume returns to an

@@ -1,5 +1,7 @@
 # The dispatch job on a slow network
 
+**Replaced in part.** [Gateways and cycles](data-path.md) have replaced the connections and the pacing of each loop, and [sequencing](sequencing.md) has replaced the locks.
+
 ## Problem
 
 Five servers of 8 cores completed 13,600 of 30,000 offered tasks a second from 400 clients, with half their CPU idle. The

@@ -1,6 +1,6 @@
 # A sent take ends with the shard's answer or an exception
 
-This replaces the poll timeout, the lookahead and the sweep of [the first design of `alts!`](alts.md), and the undo of [withdrawn takes](k50-withdrawn-takes-reorder.md).
+This replaces the poll timeout, the lookahead and the sweep of [the first design of `alts!`](alts.md), and the undo of [withdrawn takes](bugs/k50-withdrawn-takes-reorder.md).
 
 ## Problem
 

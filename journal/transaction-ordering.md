@@ -1,6 +1,6 @@
 # Ordering transactions across shards
 
-Locks replaced the timestamp order, the fast path and `Sequence`; see [hot keys](hot-keys.md). [Sequencing](sequencing.md) then replaced the locks.
+**Replaced.** Locks replaced the timestamp order, the fast path and `Sequence`; see [hot keys](hot-keys.md). [Sequencing](sequencing.md) then replaced the locks.
 
 ## Problem
 

@@ -4,7 +4,7 @@
 
 A transaction that puts on a full channel waits outside the channel, in the memory of leaders. Parked puts would take all room as it
 appears, so the leader logs how much room they must leave. With unbuffered channels this mechanism also deferred polls and withdrawals, announced
-transactions to `alts!`, and let a transaction on several channels commit without a taker. A review proposed to delete all of it: check the
+transactions to `alts!`, and let a transaction on several channels commit without a taker. One proposal was to delete all of it: check the
 room when a transaction is admitted, and allow a bounded overfill.
 
 ## Decision
@@ -16,7 +16,7 @@ An unbuffered channel refuses the put of a transaction, and all that served it i
 
 | Option | Result |
 |---|---|
-| A bounded overfill | Breaks the meaning of a fixed buffer. Between the check and the commit a parked put takes the room, so two puts return for one take, and `get-stats` shows more than the size. [An earlier design](k52-puts-without-room.md#the-turn-of-a-transaction) did this, and it was found as a bug |
+| A bounded overfill | Breaks the meaning of a fixed buffer. Between the check and the commit a parked put takes the room, so two puts return for one take, and `get-stats` shows more than the size. [An earlier design](bugs/k52-puts-without-room.md#the-turn-of-a-transaction) did this, and it was found as a bug |
 | No turn and no overfill | A transaction starves while any plain put is parked, which the manual excludes |
 | Turns for fixed buffers only | Chosen. It keeps both guarantees, at about 220 lines for the queue and its one command |
 

@@ -1,5 +1,7 @@
 # Where a dispatch's CPU time goes
 
+**Replaced.** [Gateways and cycles](data-path.md) have replaced the pacing of each loop. [Where the time goes](where-the-time-goes.md) has a later profile.
+
 ## Problem
 
 The first full-size runs of the dispatch job cost 900 to 1,100 µs of server CPU per task, and nearly as

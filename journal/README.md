@@ -1,0 +1,49 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. It describes the code of its time,
+and the [manual](../README.md#documentation) describes the present. An entry that a later decision has replaced says so at its top.
+
+## Current decisions
+
+| Subsystem | Entries |
+|---|---|
+| Replication | [Our own Raft](own-raft.md), [outcomes instead of calls](replication-form.md), [values as deltas](value-deltas.md), [the steps of a replica](replica-steps.md) |
+| Storage | [The WAL](wal.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
+| Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md) |
+| Recovery | [Backup and restore](backup.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md) |
+| Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [the shard count](shard-count.md) |
+| Network | [Gateways and cycles](data-path.md), [mutual TLS](tls.md) |
+| Shard state | [Bytes or objects](state-form.md), [the structure of a leader](leader-structure.md), [scans and expiry](scans-and-expiry.md), [watch events](watch-confirmation.md) |
+| Transactions | [Sequencing](sequencing.md), [key prediction](key-prediction.md), [turns on a full channel](turns-for-transactional-puts.md) |
+| Channels in a shard | [The state machine](channels.md), [retry delays](retry-delays.md), [delays, ordering keys and fencing](work-queue.md) |
+| Channels in a client | [One queue per channel](channel-queue.md), [takes and `alts!`](takes-end-with-an-answer.md), [deliveries and consumers](delivery-identity.md), [transducers](stateless-transducers.md), [failures on a port](port-failures.md) |
+| Client | [Sessions](client-sessions.md), [a refused client](refused-client.md), [memory per holder](client-memory-holders.md) |
+| Function shipping | [Bytecode](function-shipping.md), [libraries](libraries.md), [time zone and locale](caller-locale.md), [classes of stored values](stored-classes.md) |
+| Sandbox | [Stopping a function](sandbox.md), [repeatable runs](repeatable-runs.md), [allocation checks](allocation-without-the-watchdog.md) |
+| Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
+| Limits | [A full disk or heap](resource-exhaustion.md), [the memory budget](memory-budget.md), [overload](overload.md) |
+| Monitoring | [The status page](status-page.md) |
+| Tests and benchmarks | [The simulator](simulator.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [the baseline](baseline.md), [build time](build-time.md) |
+
+## Measurements and reviews
+
+| Subject | Entries |
+|---|---|
+| The dispatch job | [Where the time goes](where-the-time-goes.md), [tail latency](tail-latency.md), [failover](failover.md), [scaling](scaling.md) |
+| CPU time | [Clients](client-cost.md), [transactions](transaction-cost.md), [evaluating and applying](evaluation-cost.md) |
+| Other workloads | [Every feature](breadth.md), [other systems](peers.md) |
+| Reviews, all by models | [Design](design-review.md), [promises](promise-audit.md), [platform assumptions](assumptions.md), [idiomatic programs](idiomatic-programs.md), [a new user's trial](new-user-trial.md), and new inputs for [channels](input-review-channels.md) and [values](input-review-values.md) |
+
+## Replaced decisions
+
+| Entry | Replaced by |
+|---|---|
+| [Timestamp order](transaction-ordering.md), and then [locks](hot-keys.md) | [Sequencing](sequencing.md) |
+| [The first design of `alts!`](alts.md) | [Takes end with an answer](takes-end-with-an-answer.md) |
+| [Pacing each loop](wake-ups.md), and [merging frames on a slow network](slow-networks.md) | [Gateways and cycles](data-path.md) |
+| [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1 | [Performance](../docs/performance.md) |
+
+## Single bugs
+
+[bugs/](bugs) has a note on each bug, with its cause, its fix and its test. Entries refer to a note by the number in its file name, such as k52.
+The [known issues](../docs/known-issues.md) list the bugs that are open.

@@ -1,11 +1,0 @@
-# A stale undo let two live takers hold one value
-
-**Found by** a model that wrote none of the code, testing recorded histories.
-
-**Cause.** `UndoDeliveries` named only values. A client that came back after its taker had expired polled the value again, and its old undo then returned that new delivery.
-
-**Fix.** The undo names each delivery's attempt too. The taker epoch would not do: an unsent request moves to the next session, whose epochs start again.
-
-**Test.** `ChannelTest.staleUndoDoesNotReturnARedelivery` failed without the fix.
-
-**Cost.** One more integer for each value in an undo.
