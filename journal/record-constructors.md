@@ -40,6 +40,12 @@ comparator, `UnusableKeys`, throws. A tree is built without comparing, so iterat
 | The same for new values | A copy of a map with one entry into an array map compares nothing, so a lookup in the copy misses. New values keep the refusal, and Clojure records got the `CHECKED` flag to tell them apart |
 | Only the collections at fault | It needs a pass that continues after the failure, to record their offsets. A repair of the value ends the restriction anyway |
 
+## Validators that 0.3 stored
+
+0.3 shipped a record's sorted map without a comparator that could not be stored, and ran the constructor to rebuild it. Without that step, a stored
+validator that looked a key up without regard to case accepted values that it had refused. An upgrade note cannot excuse that, so `RebuiltComparators`
+keeps the step for those bundles alone. It recognizes them by their record fields, which only 0.3 emitted as not final.
+
 ## Limits
 
 A constructor of another version can change a key although no field was added. A sorted collection with a comparator at first trusted the stored order

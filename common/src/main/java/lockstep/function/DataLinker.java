@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.value.DeferredTables;
+import lockstep.value.RebuiltComparators;
 import lockstep.value.Reflection;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class DataLinker {
 
   final DeferredTables deferredTables = new DeferredTables();
   final List<Runnable> deferredActions = new ArrayList<>();
+  final List<Record> unsortedRecords = new ArrayList<>();
   final List<Object> mutableValues = new ArrayList<>();
   final List<MarkedValue> markedValues = new ArrayList<>();
 
@@ -57,6 +59,8 @@ final class DataLinker {
     deferredActions.forEach(Runnable::run);
     deferredActions.clear();
     deferredTables.fillTables();
+    unsortedRecords.forEach(RebuiltComparators::restoreComparators);
+    unsortedRecords.clear();
     MutableData mutableData = MutableData.NONE;
     for (Object value : mutableValues) {
       mutableData = mutableData.add(value);

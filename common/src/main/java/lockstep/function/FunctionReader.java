@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.handle.DeliveryHandle;
+import lockstep.value.RebuiltComparators;
 import lockstep.value.RecordLayout;
 import lockstep.value.Reflection;
 import lockstep.value.ValueReader;
@@ -206,6 +207,17 @@ final class FunctionReader extends ValueReader {
   /** A call or a bundle already has the classes that its client could ship with its values. */
   @Override
   protected void requestClass(String name) {}
+
+  @Override
+  protected void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {
+    if (record instanceof Record instance && RebuiltComparators.isCandidate(instance)) {
+      if (isBundleData) {
+        code.data.unsortedRecords.add(instance);
+      } else {
+        RebuiltComparators.restoreComparators(instance);
+      }
+    }
+  }
 
   @Override
   protected void onMutableValue(Object value) {

@@ -73,7 +73,7 @@ final class RecordChecker extends ValueReader {
   }
 
   @Override
-  void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {
+  protected void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {
     recordNames.add(name);
     if (!recordEndOffsets.get(input.getOffset())) {
       return;

@@ -261,7 +261,7 @@ public final class RecordReader {
     }
   }
 
-  private static void rethrowError(InvocationTargetException failure) {
+  static void rethrowError(InvocationTargetException failure) {
     if (failure.getCause() instanceof Error error && !(error instanceof AssertionError)) {
       throw error;
     }

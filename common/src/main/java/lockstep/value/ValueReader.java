@@ -266,7 +266,7 @@ public class ValueReader implements ScalarInput {
    *
    * @param record null if the class cannot hold {@code entries}
    */
-  void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {}
+  protected void onJavaRecord(String name, @Nullable Object[] entries, @Nullable Object record) {}
 
   /** See {@link CodeResolver#requestClass}. */
   protected void requestClass(String name) {

@@ -66,7 +66,7 @@ class CallerLocaleTest {
         "#(.toString (identity %))",
         "#(.toString ^Date %)",
         "#(format \"%tH\" %)",
-        "#(format \"%1$tH\" (inst-ms %))",
+        "#(format \"%1$tH %01$d\" (inst-ms %))",
         "#(format \"%d%% %-30s %<tc %<h %3$tY %1$,05d%n\" 5 % LocalDate/EPOCH)",
         "#(str (.append (StringBuffer.) ^Object %))",
         "#(str (.insert (StringBuffer.) 0 ^Object %))",

@@ -35,7 +35,7 @@ public final class ZoneReplacements {
   private static final String TIMESTAMP = "java.sql.Timestamp";
   private static final Pattern FORMAT_SPECIFIER =
       Pattern.compile(
-          "%(?:(?<index>[1-9]\\d{0,8})\\$)?(?<options>[-#+ ,(<.\\d]*)(?<conversion>[tT]?[a-zA-Z%])");
+          "%(?:(?<index>0*[1-9]\\d{0,8})\\$)?(?<options>[-#+ ,(<.\\d]*)(?<conversion>[tT]?[a-zA-Z%])");
 
   private ZoneReplacements() {}
 
