@@ -241,8 +241,7 @@
 
   Returns the operation's result, or `:lockstep/not-applied`, after which it never will be applied.
   Throws what the operation's function threw, or `:lockstep/outcome-unknown` again if the shard
-  stays unreachable for the client's timeout, a transaction's put on an unbuffered channel stays
-  without a taker for as long, or the session has expired."
+  stays unreachable for the client's timeout, or the session has expired."
   [exception]
   (let [causes (take-while some? (iterate ex-cause exception))
         find-cause (fn [type] (first (filter #(instance? type %) causes)))

@@ -45,6 +45,7 @@ class LostCoordinatorTest {
   void readOfAGrantedKeyWaitsForTheCoordinator() {
     long readId = client.read(key);
     assertWaitsForCoordinator(() -> client.readValues.containsKey(readId));
+    assertThat(client.readValues).containsEntry(readId, "a");
   }
 
   @Test
@@ -52,6 +53,7 @@ class LostCoordinatorTest {
     long sequence =
         client.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "b"));
     assertWaitsForCoordinator(() -> client.results.containsKey(sequence));
+    assertThat(client.getReturned(sequence)).isEqualTo("true");
   }
 
   /** Returns the client of a transaction that writes a free key of {@code shard}, and puts. */
@@ -113,20 +115,29 @@ class LostCoordinatorTest {
   @Test
   void laterTransactionWithAKeyAndAPutWaitsForTheCoordinator() {
     fixture.advanceTime(Duration.ofSeconds(1));
-    assertWaitsForCoordinator(writeAndPut(1, false, List.of(channel)).unanswered::isEmpty);
+    TestClient writer = writeAndPut(1, false, List.of(channel));
+    assertWaitsForCoordinator(writer.unanswered::isEmpty);
+    assertThat(writer.getReturned(1)).isEqualTo("ctrue");
   }
 
   @Test
   void closeWaitsForTheCoordinator() {
-    client.send(new Operation.CloseChannel(channel));
+    long sequence = client.send(new Operation.CloseChannel(channel));
     assertWaitsForCoordinator(client.unanswered::isEmpty);
+    assertThat(client.results).containsEntry(sequence, new Result.Done());
   }
 
   @Test
   void onlyThePutThatNeedsTheReservedRoomWaits() {
     IntStream.range(0, 10).forEach(index -> client.put(channel, "p"));
-    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.advanceTime(Duration.ofSeconds(30));
     assertThat(client.unanswered).hasSize(1);
+
+    fixture.shards.get(0).isDown = false;
+    client.demand(channel, 20);
+    fixture.advanceTime(Duration.ofSeconds(5));
+    assertThat(client.unanswered).isEmpty();
+    assertThat(client.deliveries).hasSize(11);
   }
 
   /** The healthy shard cannot know whether the lost coordinator has committed. */

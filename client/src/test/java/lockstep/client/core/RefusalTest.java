@@ -3,6 +3,7 @@ package lockstep.client.core;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lockstep.client.core.ClientCore.NO_TIMEOUT;
 import static lockstep.client.core.ScriptedCluster.NODE_IDS;
+import static lockstep.client.session.RequestFailure.Kind.OUTCOME_UNKNOWN;
 import static lockstep.client.session.RequestFailure.Kind.SHARD_UNREACHABLE;
 import static lockstep.client.session.RequestFailure.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +19,6 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines and fail-fast operations on shard 0 of two. */
 class RefusalTest {
@@ -159,23 +159,23 @@ class RefusalTest {
         .containsExactly(0, 2, 2);
   }
 
+  /** The client cannot know whether the lost shard has committed it, so no other may run it. */
   @Test
-  @ExpectedToFail(
-      value =
-          "a transaction that was sent to a shard before its loss waits, whichever keys it uses",
-      withExceptions = AssertionError.class)
-  void sentTransactionLeavesAShardWithAnOutage() {
+  void sentTransactionWaitsForItsShardUntilItsOutcomeIsUnknown() {
     ObjectName otherName = findName(1);
     submit(new Operation.Put(otherName, new byte[1]), false);
     leader.acceptAttach();
     leader.drain();
     Call call = new Call(null, new byte[1]);
-    submit(new Operation.Transact(call, List.of(NAME, otherName), List.of(), List.of()), false);
+    RecordingHandler handler =
+        submit(new Operation.Transact(call, List.of(NAME, otherName), List.of(), List.of()), false);
     leader.acceptAttach();
     leader.drain();
     loseLeader();
     reportUnreachable(0);
     cluster.advanceMillis(500);
-    assertThat(leader.drainOperations()).as("requests after the outage").hasSize(1);
+    assertThat(leader.drainOperations()).as("requests after the outage").isEmpty();
+    cluster.advanceMillis(35_000);
+    assertThat(handler.failure.kind()).isEqualTo(OUTCOME_UNKNOWN);
   }
 }
