@@ -102,10 +102,6 @@ public sealed interface ClientMessage {
       this(
           shard, sessionId, sequence, releaseBelow, precedingPut, 0, NO_DEADLINE, false, operation);
     }
-
-    public Request(int shard, long sequence, long releaseBelow, Operation operation) {
-      this(shard, 0, sequence, releaseBelow, 0, operation);
-    }
   }
 
   /** Frees the retained results in {@code ranges}. Not answered. */

@@ -110,13 +110,6 @@ public final class TimerQueue {
       restoreHeap(this, heapIndex);
     }
 
-    /** Like {@link #schedule}, but keeps an existing deadline. */
-    public void scheduleIfIdle(long delayNanos) {
-      if (!isScheduled()) {
-        schedule(delayNanos);
-      }
-    }
-
     public void cancel() {
       if (!isScheduled()) {
         return;

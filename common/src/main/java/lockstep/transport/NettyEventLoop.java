@@ -27,36 +27,33 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final byte[] frameBuffer = new byte[MAX_READ_BYTES];
 
   /**
-   * Creates a loop, whose thread starts with the first task.
+   * Creates a loop, whose daemon thread starts with the first task.
    *
    * @param failureHandler receives, on the loop, whatever a task or a connection handler throws
    */
-  public NettyEventLoop(
-      String threadName, long stackBytes, boolean isDaemon, Consumer<Throwable> failureHandler) {
-    this(threadName, stackBytes, isDaemon, failureHandler, NioIoHandler.newFactory());
+  public NettyEventLoop(String threadName, long stackBytes, Consumer<Throwable> failureHandler) {
+    this(threadName, stackBytes, failureHandler, NioIoHandler.newFactory());
   }
 
   private NettyEventLoop(
       String threadName,
       long stackBytes,
-      boolean isDaemon,
       Consumer<Throwable> failureHandler,
       IoHandlerFactory ioHandlerFactory) {
     this.failureHandler = failureHandler;
     ThreadFactory threadFactory =
         task -> {
           Thread thread = new FastThreadLocalThread(null, task, threadName, stackBytes);
-          thread.setDaemon(isDaemon);
+          thread.setDaemon(true);
           return thread;
         };
     executor = new CycleExecutor(threadFactory, ioHandlerFactory);
   }
 
-  /** Creates a daemon loop that can have no connection, and is cheaper to wake. */
+  /** Creates a loop that can have no connection, and is cheaper to wake. */
   public static NettyEventLoop createWithoutSockets(
       String threadName, long stackBytes, Consumer<Throwable> failureHandler) {
-    return new NettyEventLoop(
-        threadName, stackBytes, /* isDaemon= */ true, failureHandler, LocalIoHandler.newFactory());
+    return new NettyEventLoop(threadName, stackBytes, failureHandler, LocalIoHandler.newFactory());
   }
 
   @Override

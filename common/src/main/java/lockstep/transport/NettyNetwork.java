@@ -165,10 +165,7 @@ public final class NettyNetwork implements Network {
     InetSocketAddress resolved = resolveAddress(address);
     NettyEventLoop acceptLoop =
         new NettyEventLoop(
-            "lockstep-acceptor",
-            NettyEventLoop.DEFAULT_STACK_BYTES,
-            /* isDaemon= */ true,
-            Throwable::printStackTrace);
+            "lockstep-acceptor", NettyEventLoop.DEFAULT_STACK_BYTES, Throwable::printStackTrace);
     PreambleHandler.Receiver receiver =
         (channel, preamble, remainder) -> registerAccepted(channel, preamble, remainder, acceptor);
     PendingHandshakes handshakes = new PendingHandshakes(acceptor.getMaxPendingHandshakes());

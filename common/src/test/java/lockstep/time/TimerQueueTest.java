@@ -28,17 +28,13 @@ class TimerQueueTest {
       int id = random.nextInt(timers.size());
       long delayNanos = random.nextInt(30);
       assertEquals(deadlines.containsKey(id), timers.get(id).isScheduled());
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(3)) {
         case 0 -> {
           timers.get(id).schedule(delayNanos);
           deadlines.remove(id);
           deadlines.put(id, elapsedNanos + delayNanos);
         }
         case 1 -> {
-          timers.get(id).scheduleIfIdle(delayNanos);
-          deadlines.putIfAbsent(id, elapsedNanos + delayNanos);
-        }
-        case 2 -> {
           timers.get(id).cancel();
           deadlines.remove(id);
         }

@@ -58,7 +58,7 @@ final class NetworkFixture implements Closeable, Network.Acceptor {
   }
 
   private NettyEventLoop createLoop(String name) {
-    return new NettyEventLoop(name, 0, /* isDaemon= */ true, failures::add);
+    return new NettyEventLoop(name, 0, failures::add);
   }
 
   RecordingHandler connect(Network network, Address target, int lane) {

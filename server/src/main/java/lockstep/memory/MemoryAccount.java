@@ -34,15 +34,15 @@ public final class MemoryAccount {
     updatePool(previousBytes, previousBytes + bytes);
   }
 
-  /** Replaces the count by a measured size, and returns the previous count. */
-  public long setBytes(long bytes) {
+  /** Replaces the count by a measured size. */
+  public void setBytes(long bytes) {
     while (true) {
       long previousBytes = heldBytes.get();
       if (previousBytes == bytes || previousBytes < CLOSED / 2) {
-        return Math.max(0, previousBytes);
+        return;
       } else if (heldBytes.compareAndSet(previousBytes, bytes)) {
         updatePool(previousBytes, bytes);
-        return previousBytes;
+        return;
       }
     }
   }

@@ -13,10 +13,6 @@ public record ResourcePressure(int nodeId, Resource resource, boolean isCritical
     HEAP
   }
 
-  public ResourcePressure(int nodeId, Resource resource) {
-    this(nodeId, resource, false);
-  }
-
   /** Returns a pressure that refuses whatever either does. Disk pressure refuses more. */
   public ResourcePressure combineWith(ResourcePressure other) {
     ResourcePressure stricter = resource == Resource.DISK ? this : other;

@@ -169,7 +169,7 @@ public final class DataConnections {
     }
 
     @Override
-    public void handlePartialFrame(int frameBytes) {
+    public void handlePartialFrame() {
       recordInput();
     }
 

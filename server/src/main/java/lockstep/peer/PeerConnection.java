@@ -21,7 +21,7 @@ final class PeerConnection implements ConnectionHandler {
 
     void handleFrame(WireReader frame);
 
-    default void handlePartialFrame(int frameBytes) {}
+    default void handlePartialFrame() {}
 
     void handleClose(String reason);
   }
@@ -106,7 +106,7 @@ final class PeerConnection implements ConnectionHandler {
 
   @Override
   public void handlePartialFrame(int frameBytes) {
-    listener.handlePartialFrame(frameBytes);
+    listener.handlePartialFrame();
   }
 
   @Override

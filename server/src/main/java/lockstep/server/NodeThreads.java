@@ -49,11 +49,7 @@ final class NodeThreads {
 
   private void addLoop(String name) {
     loops.add(
-        new NettyEventLoop(
-            namePrefix + name,
-            SandboxLimits.THREAD_STACK_BYTES,
-            /* isDaemon= */ true,
-            failureHandler));
+        new NettyEventLoop(namePrefix + name, SandboxLimits.THREAD_STACK_BYTES, failureHandler));
   }
 
   private Executor addPool(String name, int threadCount, BlockingQueue<Runnable> queue) {

@@ -159,8 +159,7 @@ class ForceOutcomeTest {
       List<String> options, List<Survivor> survivors, long finalTerm, ReplicaRole... roles)
       throws IOException {
     Address address = FreeAddresses.reserveAddress();
-    NettyEventLoop loop =
-        new NettyEventLoop("scripted", 0, /* isDaemon= */ true, Throwable::printStackTrace);
+    NettyEventLoop loop = new NettyEventLoop("scripted", 0, Throwable::printStackTrace);
     Closeable listener =
         new NettyNetwork()
             .listen(

@@ -75,8 +75,7 @@ class RefusingServerTest {
 
   /** Closes every connection, after a refusal unless {@code reason} is null. */
   private void startMock(Address address, String reason) throws IOException {
-    NettyEventLoop loop =
-        new NettyEventLoop("mock", 0, /* isDaemon= */ true, Throwable::printStackTrace);
+    NettyEventLoop loop = new NettyEventLoop("mock", 0, Throwable::printStackTrace);
     resources.add(
         new NettyNetwork()
             .listen(

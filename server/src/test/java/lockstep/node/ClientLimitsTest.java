@@ -93,7 +93,8 @@ class ClientLimitsTest {
           atom.create("");
           earlier.send(
               List.of(
-                  new ClientMessage.Request(0, sequence, 0, new Operation.Watch(atom.getName()))));
+                  new ClientMessage.Request(
+                      0, 0, sequence, 0, 0, new Operation.Watch(atom.getName()))));
           Result result = ((ServerMessage.Reply) earlier.receive()).result();
           positions.add(new WatchPosition(atom.getName(), ((Result.Watching) result).version()));
         }
@@ -192,7 +193,8 @@ class ClientLimitsTest {
       List<ObjectName> keys = Collections.nCopies(10_000_000, ObjectName.of("a"));
       Operation operation =
           new Operation.Transact(new Call(null, new byte[0]), keys, List.of(), List.of());
-      sender.send(List.of(createAttach(1, 1, 0), new ClientMessage.Request(0, 1, 0, operation)));
+      sender.send(
+          List.of(createAttach(1, 1, 0), new ClientMessage.Request(0, 0, 1, 0, 0, operation)));
       sender.awaitClose();
       assertThat(client.atom("a").create(1L)).isTrue();
     }
@@ -285,7 +287,7 @@ class ClientLimitsTest {
       owner.send(List.of(createAttach(1, 1, 0)));
       long sessionId = ((ServerMessage.Attached) owner.receive()).sessionId();
       ClientMessage request =
-          new ClientMessage.Request(0, 1, 0, new Operation.Unwatch(ObjectName.of("a")));
+          new ClientMessage.Request(0, 0, 1, 0, 0, new Operation.Unwatch(ObjectName.of("a")));
 
       other.send(
           List.of(
@@ -297,7 +299,9 @@ class ClientLimitsTest {
       assertThat(other.receive()).isInstanceOf(ServerMessage.ReadReply.class);
 
       owner.send(
-          List.of(new ClientMessage.Request(0, 1, 0, new Operation.Poll(ObjectName.of("absent")))));
+          List.of(
+              new ClientMessage.Request(
+                  0, 0, 1, 0, 0, new Operation.Poll(ObjectName.of("absent")))));
       assertThat(((ServerMessage.Reply) owner.receive()).result())
           .isInstanceOf(Result.Failed.class);
     }

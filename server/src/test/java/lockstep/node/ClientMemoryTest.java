@@ -104,7 +104,8 @@ class ClientMemoryTest {
     for (int count = 0; count < 64; count++) {
       ProtocolClient watcher = openSession();
       watcher.send(
-          List.of(new ClientMessage.Request(0, 1, 0, new Operation.Watch(document.getName()))));
+          List.of(
+              new ClientMessage.Request(0, 0, 1, 0, 0, new Operation.Watch(document.getName()))));
       watcher.receive();
       watcher.getConnection().setReadingPaused(true);
     }

@@ -42,7 +42,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   }
 
   static NettyEventLoop createLoop() {
-    return new NettyEventLoop("test-client", 0, true, Throwable::printStackTrace);
+    return new NettyEventLoop("test-client", 0, Throwable::printStackTrace);
   }
 
   Connection getConnection() {

@@ -59,7 +59,7 @@ class MutualTlsTest {
   @TempDir Path directory;
 
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
-  private final NettyEventLoop loop = new NettyEventLoop("test", 0, true, failures::add);
+  private final NettyEventLoop loop = new NettyEventLoop("test", 0, failures::add);
   private final Queue<String> acceptedPrincipals = new ConcurrentLinkedQueue<>();
   private final List<Closeable> listeners = new ArrayList<>();
   private CertificateAuthority authority;

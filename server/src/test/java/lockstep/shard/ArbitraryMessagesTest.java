@@ -177,7 +177,7 @@ class ArbitraryMessagesTest {
                 (unused, shortage) ->
                     random.nextInt(4) == 0
                         ? new ResourcePressure(
-                            0, choose(List.of(ResourcePressure.Resource.values())))
+                            0, choose(List.of(ResourcePressure.Resource.values())), false)
                         : null);
         case 26 -> {
           client.sendMessage(generateValue(ClientMessage.ShardMessage.class, shard));
@@ -202,7 +202,7 @@ class ArbitraryMessagesTest {
       long releaseBelow = random.nextInt(10) == 0 ? generateNumber() : 0;
       client.sendMessage(
           new ClientMessage.Request(
-              client.shard, sequence, releaseBelow, generateOperation(client.shard)));
+              client.shard, 0, sequence, releaseBelow, 0, generateOperation(client.shard)));
     }
 
     private Operation generateOperation(int shard) {

@@ -70,7 +70,7 @@ class ChannelBackPressureTest {
   }
 
   private void startShortage(ResourcePressure.Resource resource) {
-    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource));
+    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource, false));
   }
 
   @ParameterizedTest
@@ -148,7 +148,7 @@ class ChannelBackPressureTest {
   @EnumSource(ResourcePressure.Resource.class)
   void failedTaskGrowsByNoExceptionDuringAShortage(ResourcePressure.Resource resource) {
     DeliveryId task = takeTask();
-    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource));
+    fixture.pressures.put(CHANNEL_SHARD, new ResourcePressure(0, resource, false));
     byte[] failure = new StoredFailure(tasks.toString(), 5, new byte[30_000]).encode();
     assertThat(worker.call(new Operation.DelayedNack(task, 0, failure))).isEqualTo(DONE);
     worker.demand(tasks, 1);

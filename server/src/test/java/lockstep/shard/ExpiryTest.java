@@ -151,7 +151,7 @@ class ExpiryTest {
     ObjectName permanent = fixture.createName("permanent", 0);
     owner.append("v", permanent);
     createObject(name, 500);
-    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
     long refused = owner.transact(List.of(permanent), run -> run.setTtl(permanent, 1000));
     owner.transact(List.of(name), run -> run.setTtl(name, 1000));
     assertExpiresAfter(1000);

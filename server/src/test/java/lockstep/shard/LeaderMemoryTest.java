@@ -110,7 +110,7 @@ class LeaderMemoryTest {
   @Test
   void exitedClientsBlockOnlyLargeResultsDuringAShortage() {
     fillPoolFromExitingClients();
-    fixture.pressures.put(0, new ResourcePressure(1, ResourcePressure.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(1, ResourcePressure.Resource.HEAP, false));
     fixture.advanceTime(Duration.ofSeconds(8));
 
     TestClient live = fixture.connect(0);
@@ -300,7 +300,7 @@ class LeaderMemoryTest {
     for (int size = 1; size <= 5; size++) {
       client.sendMessage(new ClientMessage.InstallBundle(0, new byte[size << 20]));
     }
-    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP));
+    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
     fixture.advanceTime(Duration.ofSeconds(5));
     byte[] bundle = new byte[1 << 20];
     client.sendMessage(new ClientMessage.InstallBundle(0, bundle));

@@ -11,7 +11,6 @@ import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.handle.PutOptions;
-import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * failure is thrown or passed to {@link PortCallback#handleError}; it never becomes a result.
  */
 public final class ChannelPort {
-  /** The delay with which a value that cannot be decoded is given back. */
-  private static final Duration REDELIVERY_DELAY = Duration.ofSeconds(5);
-
   /** The result of an operation that completed without its callback. */
   public record Completed(@Nullable Object result) {}
 
@@ -86,7 +82,7 @@ public final class ChannelPort {
       return channel.decode(taken);
     } catch (Throwable e) {
       UncaughtErrors.reportError(e);
-      channel.submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), REDELIVERY_DELAY));
+      channel.giveBackUndecodable(taken);
       return null;
     }
   }

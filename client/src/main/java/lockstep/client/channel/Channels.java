@@ -85,10 +85,6 @@ public final class Channels {
     orderedExecutor.execute(channel, share.chargeUntilRun(payloadBytes, task));
   }
 
-  boolean isClosed() {
-    return isClosed;
-  }
-
   /** Throws if the client is closed. */
   void requireOpen(Supplier<String> subject) {
     ClientRuntime.throwIfRefused(isClosed ? RequestFailure.CLIENT_CLOSED : null, subject);

@@ -18,7 +18,7 @@ import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
-import lockstep.client.session.ResultHandler;
+import lockstep.client.session.ClientSession;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
@@ -151,7 +151,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private <R extends @Nullable Object> R execute(
       Operation operation, String action, Function<Result, R> decoder) {
     LocalTransaction.checkClusterAccess(this);
-    return channels.runtime.submit(operation, null, () -> action + this, decoder).await();
+    return channels.runtime.submit(operation, () -> action + this, decoder).await();
   }
 
   /** Removes the channel with all its values. */
@@ -323,9 +323,13 @@ public final class RemoteChannel<T> implements ChannelHandle {
     try {
       return decode(taken);
     } catch (RuntimeException | Error e) {
-      submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
+      giveBackUndecodable(taken);
       throw e;
     }
+  }
+
+  void giveBackUndecodable(TakeOutcome.Taken taken) {
+    submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
   }
 
   Delivery<T> decode(TakeOutcome.Taken taken) {
@@ -338,8 +342,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Submits an ack or a nack that can fail only if the delivery was revoked, which settles it. */
   void submitUnanswered(Operation operation) {
-    channels.core.submit(
-        operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
+    channels.core.submit(operation, null, ClientCore.NO_TIMEOUT, ClientSession.IGNORING_HANDLER);
   }
 
   @Override

@@ -47,7 +47,7 @@ final class Settlements {
         return channel
             .channels
             .runtime
-            .submit(check, null, () -> "checking a delivery of " + channel, result -> true)
+            .submit(check, () -> "checking a delivery of " + channel, result -> true)
             .await();
       } catch (LockstepException e) {
         if (e.getType() != ErrorType.DELIVERY_REVOKED && e.getType() != ErrorType.NOT_FOUND) {

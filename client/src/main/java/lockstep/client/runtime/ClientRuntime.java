@@ -100,14 +100,11 @@ public final class ClientRuntime {
    * never gets {@link Result.Failed}.
    */
   public <T extends @Nullable Object> PendingResult<T> submit(
-      Operation operation,
-      byte @Nullable [] bundle,
-      Supplier<String> subject,
-      Function<Result, T> decoder) {
+      Operation operation, Supplier<String> subject, Function<Result, T> decoder) {
     PendingResult<T> pending = createPendingResult();
     submitInterruptibly(
         operation,
-        bundle,
+        null,
         pending,
         new ResultHandler() {
           @Override

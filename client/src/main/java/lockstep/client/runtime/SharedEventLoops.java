@@ -22,10 +22,7 @@ public final class SharedEventLoops {
   private static NettyEventLoop createLoop() {
     NettyEventLoop loop =
         new NettyEventLoop(
-            "lockstep-client",
-            NettyEventLoop.DEFAULT_STACK_BYTES,
-            /* isDaemon= */ true,
-            UncaughtErrors::reportError);
+            "lockstep-client", NettyEventLoop.DEFAULT_STACK_BYTES, UncaughtErrors::reportError);
     loop.execute(() -> CURRENT.set(loop));
     return loop;
   }

@@ -17,10 +17,7 @@ public record AdminEnvironment(
   static AdminEnvironment createDefault(Network network) {
     NettyEventLoop loop =
         new NettyEventLoop(
-            "lockstep-admin",
-            NettyEventLoop.DEFAULT_STACK_BYTES,
-            /* isDaemon= */ true,
-            Throwable::printStackTrace);
+            "lockstep-admin", NettyEventLoop.DEFAULT_STACK_BYTES, Throwable::printStackTrace);
     return new AdminEnvironment(
         network, loop, BlockingClock.SYSTEM, new SecureRandom(), loop::close);
   }

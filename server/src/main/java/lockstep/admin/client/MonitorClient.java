@@ -22,10 +22,7 @@ public final class MonitorClient implements Closeable {
   private final Network network;
   private final NettyEventLoop loop =
       new NettyEventLoop(
-          "lockstep-monitor",
-          NettyEventLoop.DEFAULT_STACK_BYTES,
-          /* isDaemon= */ true,
-          Throwable::printStackTrace);
+          "lockstep-monitor", NettyEventLoop.DEFAULT_STACK_BYTES, Throwable::printStackTrace);
 
   /** Reused, so that polling costs no TLS handshakes. Confined to {@link #loop}. */
   private final Map<Address, AdminExchange> idleExchanges = new HashMap<>();

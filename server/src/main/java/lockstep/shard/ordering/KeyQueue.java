@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.transaction.AttemptIds;
 import org.jspecify.annotations.Nullable;
 

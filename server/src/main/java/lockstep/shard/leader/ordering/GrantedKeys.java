@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
