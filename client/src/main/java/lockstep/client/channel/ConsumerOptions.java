@@ -81,56 +81,25 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withConcurrency(int count) {
-    return new ConsumerOptions(
-        count,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.concurrency = count);
   }
 
   public ConsumerOptions withPrefetch(int count) {
-    return new ConsumerOptions(
-        concurrency,
-        count,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.prefetch = count);
   }
 
   public ConsumerOptions withMaxAttempts(int count) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        count,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.maxAttempts = count);
   }
 
   /** Also limits the attempts to 5 if they are unlimited. */
   public ConsumerOptions withDeadLetterHandler(DeliveryHandler<Object> handler) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts == DEFAULTS.maxAttempts ? DEAD_LETTER_MAX_ATTEMPTS : maxAttempts,
-        handler,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(
+        copy -> {
+          copy.maxAttempts =
+              maxAttempts == DEFAULTS.maxAttempts ? DEAD_LETTER_MAX_ATTEMPTS : maxAttempts;
+          copy.deadLetter = handler;
+        });
   }
 
   /**
@@ -151,42 +120,15 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withRetryDelay(Duration delay) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        delay,
-        errorListener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.retryDelay = delay);
   }
 
   public ConsumerOptions withErrorListener(Consumer<Throwable> listener) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        listener,
-        threadFactory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.errorListener = listener);
   }
 
   public ConsumerOptions withThreadFactory(ThreadFactory factory) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        factory,
-        timeout,
-        failureListener);
+    return copyWith(copy -> copy.threadFactory = factory);
   }
 
   /**
@@ -194,29 +136,11 @@ public record ConsumerOptions(
    * acknowledgement. The handler is not interrupted.
    */
   public ConsumerOptions withTimeout(Duration limit) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        limit,
-        failureListener);
+    return copyWith(copy -> copy.timeout = limit);
   }
 
   public ConsumerOptions withFailureListener(FailureListener listener) {
-    return new ConsumerOptions(
-        concurrency,
-        prefetch,
-        maxAttempts,
-        deadLetter,
-        retryDelay,
-        errorListener,
-        threadFactory,
-        timeout,
-        listener);
+    return copyWith(copy -> copy.failureListener = listener);
   }
 
   /** Returns the delay after attempt {@code attemptNumber} has failed. */
@@ -224,5 +148,37 @@ public record ConsumerOptions(
     long maxNanos = Math.max(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos());
     return Duration.ofNanos(
         Backoff.computeDelayNanos(retryDelay.toNanos(), maxNanos, attemptNumber - 1));
+  }
+
+  private ConsumerOptions copyWith(Consumer<Builder> change) {
+    Builder copy = new Builder();
+    change.accept(copy);
+    return copy.buildOptions();
+  }
+
+  /** A mutable copy of the enclosing options. */
+  private final class Builder {
+    int concurrency = concurrency();
+    int prefetch = prefetch();
+    int maxAttempts = maxAttempts();
+    @Nullable DeliveryHandler<Object> deadLetter = deadLetter();
+    Duration retryDelay = retryDelay();
+    Consumer<Throwable> errorListener = errorListener();
+    ThreadFactory threadFactory = threadFactory();
+    @Nullable Duration timeout = timeout();
+    @Nullable FailureListener failureListener = failureListener();
+
+    ConsumerOptions buildOptions() {
+      return new ConsumerOptions(
+          concurrency,
+          prefetch,
+          maxAttempts,
+          deadLetter,
+          retryDelay,
+          errorListener,
+          threadFactory,
+          timeout,
+          failureListener);
+    }
   }
 }
