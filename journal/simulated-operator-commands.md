@@ -1,0 +1,31 @@
+# Operator commands in random seeds
+
+## Problem
+
+Random seeds never changed the set of servers and never forced a shard. The restore check sent its own copy of the restore's requests, without faults, and
+looked only at keys. `ForcedRecovery`, `NodeAdmin` and `ClusterRestore` were tested only by scripts on real processes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Repeat the commands' requests in the simulator | What the restore check did. It tests no planning, no repetition and no waiting, where the commands' own bugs are |
+| Rewrite the commands as state machines | Not tried: about 900 lines of blocking code would become callbacks, for the tests' sake only |
+| Run them on a second thread, in turns with the simulation | Not tried: the next option needs no thread |
+| Give them a `BlockingClock` whose waits run the simulation | Chosen. One interface with five methods. Other faults go on as scheduled events |
+
+## Deciding whether `force` lost a write
+
+The simulator could compare the chosen copy with the committed log, and check the history only if nothing is missing. That would excuse a command that
+chooses the wrong copy. Three scenarios therefore guarantee by construction that some remaining copy has every committed entry, and any loss in them is a violation.
+The fourth allows a loss. A second workload with other names then shows that the recovered cluster keeps all its guarantees.
+
+## Wrong guesses
+
+- The first test for "the recovery is complete" required equal terms over four election timeouts. It failed 3 of 200 seeds: leaders move for balance, and with a long
+  failure timeout the wait outlasted the limit for progress. A leader whose majority reports its term needs no wait.
+- A loss at a random moment after a burst rarely caught a decision between two shards. The planted bug that drops such decisions was found at seed 65 once half of the losses
+  followed the arrival of a decision. Before, a search of some dozens of seeds had missed it.
+- Killing a restore at a random moment rarely hit the few milliseconds in which some servers have the cluster. Repeating a fifth of the successful commands finds that planted bug at seed 23.
+- A stale position in the host marker showed only through a lost write, which needs about six independent choices to coincide, and about 1,000 seeds had missed it. The manual promises more
+  than that: such a disk is quarantined without any peer. Checking that directly found the bug at seed 54.
