@@ -26,4 +26,4 @@ The two `quarantineIsKept...` tests failed with their conditions removed.
 
 **Simulation.** 600 seeds passed, but the simulator's disks always have room. With refusals patched in for part of each run, 500 seeds showed no wrong answer,
 and three timed out before a learner had caught up. One was traced. The refusal had delayed a snapshot beyond the retained log, and the leader then deleted
-a 32 KiB WAL segment at every tick, so each reply to `SnapshotRequired` named an index that was already below its base. That takes a segment per tick, and is [still open](k591-snapshot-reply-is-below-the-base.md).
+a 32 KiB WAL segment at every tick, so each reply to `SnapshotRequired` named an index that was already below its base. That takes a segment per tick, and was [fixed later](k591-snapshot-reply-is-below-the-base.md).

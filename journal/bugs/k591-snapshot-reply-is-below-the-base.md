@@ -1,4 +1,4 @@
-# A replica gets no entries after its snapshot while the leader's base keeps advancing (open)
+# A replica gets no entries after its snapshot while the leader's base keeps advancing
 
 Found by a model that traced a timeout of the simulator, with the disk refusals of k490 patched in. It was not shown on real processes.
 
@@ -12,6 +12,8 @@ keeps probing, and sends `SnapshotRequired` again. That takes the deletion of a 
 After a loss of data on a majority, the replica can have commits that the leader lacks, and `contradictsCommittedLog` checks only an `Append`.
 By the code, the replica would then acknowledge entries that it does not have, or an index beyond the leader's log.
 
-**Not tried.** After such a reply, the leader could probe with an `Append` at a later index, which compares terms. That can end and restart the planned transfer, so it needs simulation.
+**Fix.** `SnapshotRequired` also carries the leader's commit index, and the reply names the lower of the two commit indexes. It is then never beyond the leader's log,
+and counts toward no commit. The next `Append` compares the terms at that index, which shows every conflict that a comparison at the base would show.
+Three of about 1,300 seeds with a forced recovery or a new server had timed out on this, all with a failure timeout above 4 s, where a segment fills within one tick.
 
-**Test.** `RaftReplicaTest.resumesAfterASnapshotIfTheBaseAdvancesAtEveryTick` is marked `@ExpectedToFail`. With a deletion at every second tick, the same scenario passes.
+**Test.** `RaftReplicaTest.resumesAfterASnapshotIfTheBaseAdvancesAtEveryTick`.

@@ -66,7 +66,9 @@ final class FollowerRole implements Role {
   void handleSnapshotRequired(ReplicaAddress source, SnapshotRequired message) {
     readRound = Math.max(readRound, message.readRound());
     if (state.getCommitIndex() >= message.baseIndex()) {
-      matchIndex = Math.max(matchIndex, message.baseIndex());
+      // The leader's base may have advanced since. No term was compared, so the reply must not
+      // count toward a commit. The next Append compares the entry at this index.
+      matchIndex = Math.max(matchIndex, Math.min(state.getCommitIndex(), message.commitIndex()));
     } else {
       state.host.fetchSnapshot(source.nodeId());
     }

@@ -154,7 +154,7 @@ final class Replicator {
       startCatchUp();
     }
     if (isFetchingSnapshot()) {
-      send(new SnapshotRequired(state.getTerm(), getSnapshotIndex(), leader.getReadRound()));
+      send(new SnapshotRequired(state.getTerm(), getSnapshotIndex(), state.getCommitIndex(), leader.getReadRound()));
     } else {
       sendAppend(List.of());
     }

@@ -506,9 +506,7 @@ class RaftReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each reply to SnapshotRequired names an index that is already below the base",
-      withExceptions = AssertionError.class)
+  
   void resumesAfterASnapshotIfTheBaseAdvancesAtEveryTick() {
     assertThat(getLagAfterSnapshot(/* ticksPerRebase= */ 1)).isZero();
   }
