@@ -1,5 +1,7 @@
 package lockstep.peer;
 
+import lockstep.raft.Member;
+import lockstep.cluster.Route;
 import java.util.concurrent.atomic.AtomicLongArray;
 import lockstep.cluster.RoutingTable;
 import lockstep.time.Timeouts;
@@ -27,11 +29,22 @@ public final class ShardReachability {
   /** Samples the leaders at control tick number {@code tick}. */
   public void refresh(long tick) {
     for (int shard = 0; shard < lastReachableTicks.length(); shard++) {
-      Integer leader = routes.getRoute(shard).leader();
-      if (leader != null && directory.isAlive(leader)) {
+      if (hasLiveLeader(routes.getRoute(shard))) {
         lastReachableTicks.set(shard, tick);
       }
     }
     tickCount = tick;
+  }
+
+  /** A route outlives the disk of its leader, whose node may be up again without the replica. */
+  private boolean hasLiveLeader(Route route) {
+    Integer leader = route.leader();
+    if (leader == null || !directory.isAlive(leader)) {
+      return false;
+    }
+    Member member = route.membership().findMemberOnNode(leader);
+    Peer peer = directory.findPeer(leader);
+    return member == null
+        || member.incarnation() == (peer == null ? directory.getOwnIncarnation() : peer.getIncarnation());
   }
 }

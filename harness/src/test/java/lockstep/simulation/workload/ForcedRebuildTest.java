@@ -30,6 +30,28 @@ class ForcedRebuildTest {
     checkRebuildAfterForce(6, /* hasSpareNode= */ true, /* isRestarted= */ true);
   }
 
+  /** Only the first boot on an empty disk withdraws the routes of the node's earlier disk. */
+  @Test
+  void forceRecoversAShardWhoseLeaderLostItsDiskAndBootedTwice() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    nodes.writeIncrements(0, 3);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedServer leader = nodes.getLeader(0);
+    SimulatedServer survivor = nodes.getPeers(leader).get(0);
+    nodes.getPeers(leader).get(1).startOutage(/* isPowerLoss= */ true);
+    leader.startOutage(/* isPowerLoss= */ true);
+    leader.recordDamage();
+    leader.getDisk().erase();
+    leader.endOutage();
+    leader.startOutage(/* isPowerLoss= */ false);
+    leader.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+
+    nodes.cluster.forceShards(survivor);
+
+    nodes.cluster.waitForStatus("the shard has a leader", status -> status.hasLeaderWithMajority(0));
+  }
+
   /**
    * All but three nodes are drained first, so those get shards that they did not found. With {@code
    * hasSpareNode}, a fourth is then active again, but down.
