@@ -19,6 +19,7 @@ final class RestoreTarget {
   private @Nullable ClusterDescriptor descriptor;
   private SnapshotStore.@Nullable Writer writer;
   private int currentShard;
+  private boolean isClosed;
 
   RestoreTarget(NodeCore node) {
     this.node = node;
@@ -65,6 +66,9 @@ final class RestoreTarget {
 
   private synchronized AdminReply writeChunk(
       ClusterDescriptor planned, RecoveryRequest.Upload upload) throws IOException {
+    if (isClosed) {
+      return new AdminReply.Refused("the connection of the restore has closed");
+    }
     NodeStorage storage = node.getStorage();
     if (writer == null) {
       currentShard = upload.shard();
@@ -89,7 +93,9 @@ final class RestoreTarget {
     node.getEnvironment().backgroundExecutor().execute(this::discardUpload);
   }
 
+  /** The write of the last chunk may still be queued. */
   private synchronized void discardUpload() {
+ isClosed = true;
     try {
       if (writer != null) {
         writer.discard();
