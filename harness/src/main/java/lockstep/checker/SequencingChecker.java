@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SequencingChecker {
   private record AttemptKey(int coordinator, long attemptId) {}
 
-  private record ShardPair(int source, int target) {}
+  private record Claim(AttemptKey attempt, int participant) {}
 
   /** What a participant had granted when the decision of an attempt arrived. */
   private record Decision(long position, Proposal proposal) {}
@@ -42,7 +42,10 @@ public final class SequencingChecker {
   private final Map<AttemptKey, Map<Integer, Decision>> decisions = new HashMap<>();
   private final Set<RequestId> executedRequests = new HashSet<>();
   private final Map<ObjectName, Long> lastPositions = new HashMap<>();
-  private final Set<ShardPair> restartedLinks = new HashSet<>();
+
+  /** The grants that the restart of a link has ended. */
+  private final Set<Claim> droppedClaims = new HashSet<>();
+
   private int abortCount;
 
   /** The position of each undelayed put of a transaction. A workload's values are distinct. */
@@ -121,8 +124,12 @@ public final class SequencingChecker {
         readDecision(shard, key, replay.decision(), grants.remove(key));
       }
     } else {
-      restartedLinks.add(new ShardPair(receive.source(), shard));
-      grants.keySet().removeIf(granted -> granted.coordinator() == receive.source());
+      for (AttemptKey granted : List.copyOf(grants.keySet())) {
+        if (granted.coordinator() == receive.source()) {
+          grants.remove(granted);
+          droppedClaims.add(new Claim(granted, shard));
+        }
+      }
     }
   }
 
@@ -188,7 +195,7 @@ public final class SequencingChecker {
                 part ->
                     byShard.containsKey(part.owner())
                         || !part.effects().isEmpty()
-                        || !restartedLinks.contains(new ShardPair(key.coordinator(), part.owner())))
+                        || !droppedClaims.contains(new Claim(key, part.owner())))
             .map(Execution.Part::owner)
             .filter(owner -> owner != key.coordinator())
             .toList();

@@ -1,9 +1,9 @@
 package lockstep.peer;
 
-import lockstep.raft.Member;
-import lockstep.cluster.Route;
 import java.util.concurrent.atomic.AtomicLongArray;
+import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
+import lockstep.raft.Member;
 import lockstep.time.Timeouts;
 
 /** Which shards have recently had a live leader. The control loop writes; any thread reads. */
@@ -45,6 +45,7 @@ public final class ShardReachability {
     Member member = route.membership().findMemberOnNode(leader);
     Peer peer = directory.findPeer(leader);
     return member == null
-        || member.incarnation() == (peer == null ? directory.getOwnIncarnation() : peer.getIncarnation());
+        || member.incarnation()
+            == (peer == null ? directory.getOwnIncarnation() : peer.getIncarnation());
   }
 }

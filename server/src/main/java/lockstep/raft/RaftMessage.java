@@ -59,7 +59,8 @@ public sealed interface RaftMessage {
    * The heartbeat for a follower that must get the entries up to {@code baseIndex} as a snapshot.
    */
   @Tag(6)
-  record SnapshotRequired(long term, long baseIndex, long commitIndex, long readRound) implements LeaderMessage {}
+  record SnapshotRequired(long term, long baseIndex, long commitIndex, long readRound)
+      implements LeaderMessage {}
 
   /**
    * Entries that the leader of {@code term} appended after the last entry of a candidate, relayed

@@ -154,7 +154,9 @@ final class Replicator {
       startCatchUp();
     }
     if (isFetchingSnapshot()) {
-      send(new SnapshotRequired(state.getTerm(), getSnapshotIndex(), state.getCommitIndex(), leader.getReadRound()));
+      send(
+          new SnapshotRequired(
+              state.getTerm(), getSnapshotIndex(), state.getCommitIndex(), leader.getReadRound()));
     } else {
       sendAppend(List.of());
     }

@@ -10,7 +10,6 @@ import lockstep.raft.RaftMessage.AppendAccepted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RaftReplicaTest {
   private static RaftGroup startGroup(int voterCount) {
@@ -506,7 +505,6 @@ class RaftReplicaTest {
   }
 
   @Test
-  
   void resumesAfterASnapshotIfTheBaseAdvancesAtEveryTick() {
     assertThat(getLagAfterSnapshot(/* ticksPerRebase= */ 1)).isZero();
   }

@@ -61,16 +61,16 @@ final class ForcedRecoveryFault {
     diskFaults.waitForRepair();
     cluster.waitForStatus(
         "all replicas are verified", status -> status.isHealthy() && status.areReplicasVerified());
-    // A forced shard ends its sessions.
-    Runnable endFault = context.startFaultOfAllClients();
-    scheduler
-        .<Runnable>drawElement(
-            List.of(
-                this::loseMajorityInTwoSteps,
-                this::loseMinorityAndPower,
-                this::moveDisksWithoutAdoption,
-                this::loseMajorityWithWrites))
-        .run();
+    int scenario = scheduler.getRandom().nextInt(4);
+    // A shard that only stops waiting keeps its sessions.
+    boolean keepsDeliveries = scenario == 0 && profile.hasDefaultTakerTimeout();
+    Runnable endFault = keepsDeliveries ? () -> {} : context.startFaultOfAllClients();
+    switch (scenario) {
+      case 0 -> loseMinorityAndPower();
+      case 1 -> loseMajorityInTwoSteps();
+      case 2 -> moveDisksWithoutAdoption();
+      default -> loseMajorityWithWrites();
+    }
     commands.runCommand("force", faults, this::forceShards);
 
     // Those that return with their disks must not form a majority.

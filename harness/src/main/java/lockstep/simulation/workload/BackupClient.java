@@ -198,7 +198,7 @@ final class BackupClient {
     }
 
     private void recordCut() {
-      if (isStopped) {
+      if (history.allowsLostWrites) {
         return;
       }
       states.forEach(this::checkOutboxes);
@@ -215,6 +215,9 @@ final class BackupClient {
         if (state.channels.countHeldDeliveries() > 0) {
           throw new ViolationException("backup", "shard " + state.shard + " keeps a delivery");
         }
+      }
+      if (isStopped) {
+        return;
       }
       long id = history.takeId();
       history.addEvent(new HistoryEvent.Invoked(id, CLIENT_ID, startTime, List.of()));

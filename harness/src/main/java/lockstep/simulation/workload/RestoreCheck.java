@@ -1,8 +1,10 @@
 package lockstep.simulation.workload;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import lockstep.checker.Effect;
@@ -78,13 +80,16 @@ public final class RestoreCheck {
     client.channels.stopDraining();
     waitForOperations(timeout);
     client.closeClient();
-    Set<Long> values = new HashSet<>();
+    Map<Long, Long> positionsByValue = new HashMap<>();
     for (HistoryEvent event : context.history.events) {
       if (event instanceof HistoryEvent.Delivered delivered) {
-        values.add(delivered.value());
+        Long position = positionsByValue.put(delivered.value(), delivered.position());
+        if (position != null && position != delivered.position()) {
+          throw new ViolationException("restore", "a channel has the value twice: " + delivered);
+        }
       }
     }
-    backup.checkChannelValues(values);
+    backup.checkChannelValues(positionsByValue.keySet());
   }
 
   private void waitForOperations(long timeout) {

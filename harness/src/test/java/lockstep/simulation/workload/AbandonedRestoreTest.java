@@ -27,11 +27,14 @@ class AbandonedRestoreTest {
   void uploadWhoseConnectionClosesLeavesNoFile() throws IOException {
     Scheduler scheduler = new Scheduler(1, null);
     SimulatedNetwork network = new SimulatedNetwork(scheduler, MILLISECOND, 64 << 10);
-    SimulatedCluster cluster = new SimulatedCluster(scheduler, network, ClusterProfile.drawProfile(scheduler), 30 * SECOND);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler, network, ClusterProfile.drawProfile(scheduler), 30 * SECOND);
     cluster.startServers();
     SimulatedServer server = cluster.getServers().get(0);
 
-    try (ClusterAdmin admin = CommandProcess.startAdmin(scheduler, network, cluster.getAddresses(), 600 * SECOND)) {
+    try (ClusterAdmin admin =
+        CommandProcess.startAdmin(scheduler, network, cluster.getAddresses(), 600 * SECOND)) {
       ClusterDescriptor descriptor = admin.planNewCluster(new ClusterLayout(1, 3));
       for (int attempt = 0; attempt < 20; attempt++) {
         AdminConnection connection = admin.connect(server.getOptions().listenAddress());

@@ -49,7 +49,8 @@ class ForcedRebuildTest {
 
     nodes.cluster.forceShards(survivor);
 
-    nodes.cluster.waitForStatus("the shard has a leader", status -> status.hasLeaderWithMajority(0));
+    nodes.cluster.waitForStatus(
+        "the shard has a leader", status -> status.hasLeaderWithMajority(0));
   }
 
   /**

@@ -95,7 +95,7 @@ final class RestoreTarget {
 
   /** The write of the last chunk may still be queued. */
   private synchronized void discardUpload() {
- isClosed = true;
+    isClosed = true;
     try {
       if (writer != null) {
         writer.discard();
