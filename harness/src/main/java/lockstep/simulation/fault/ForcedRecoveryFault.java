@@ -124,6 +124,7 @@ final class ForcedRecoveryFault {
   /** The survivors restart without a proof, and wait for the lost servers. */
   private void loseMinorityAndPower() {
     injectFaults();
+    context.workload.allowUnknownOutcomes();
     loseServers(drawServers(drawCount(minorityCount)));
     for (SimulatedServer server : survivors) {
       context.traceFault(0, "power loss", server);

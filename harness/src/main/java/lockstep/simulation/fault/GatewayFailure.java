@@ -6,7 +6,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
-import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.simulation.workload.SimulatedClient;
 
 /**
  * Makes one server fail for longer than the taker timeout, while the clients hold their deliveries.
@@ -28,17 +28,24 @@ final class GatewayFailure {
     scheduler.runFor(scheduler.drawLogUniform(20 * MILLISECOND, 400 * MILLISECOND));
 
     SimulatedServer gateway = scheduler.drawElement(context.cluster.getServers());
-    if (scheduler.drawBoolean(0.3)) {
+    // Only after a crash do the other servers see the gateway's connections end at once.
+    boolean isCrash = scheduler.drawBoolean(0.35);
+    if (isCrash) {
+      context.recordServerFault(duration, "crash", gateway);
+      gateway.startOutage(/* isPowerLoss= */ false);
+      context.scheduleUndo(duration, gateway::endOutage);
+    } else if (scheduler.drawBoolean(0.3)) {
       networkFaults.separateFromClients(gateway, duration);
     } else {
       ServerExclusion.excludeServer(context, networkFaults, gateway, duration);
     }
-    if (scheduler.drawBoolean(0.5)) {
+    if (scheduler.drawBoolean(isCrash ? 0.9 : 0.5)) {
       // This is longer than the reconnect timeout, which must not apply.
-      SimulatedProcess process = context.selectClient().getProcess();
-      context.traceFault(SECOND, "pause", process);
-      process.pause();
-      context.scheduleUndo(SECOND, process::resume);
+      for (SimulatedClient client : context.workload.getActiveClients()) {
+        context.traceFault(SECOND, "pause", client);
+        client.getProcess().pause();
+        context.scheduleUndo(SECOND, client.getProcess()::resume);
+      }
     }
     scheduler.runFor(duration + SECOND);
   }

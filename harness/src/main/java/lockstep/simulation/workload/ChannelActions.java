@@ -4,8 +4,10 @@ import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import lockstep.checker.Effect;
@@ -35,6 +37,9 @@ final class ChannelActions {
   private final TakerExpiryCounter expiries;
   private final Scheduler scheduler;
   private final Map<Long, Cancellable> waitingTakes = new TreeMap<>();
+
+  /** The deliveries of transactions with an unknown outcome, which may refuse a second ack. */
+  private final Set<DeliveryId> possiblyAcknowledged = new HashSet<>();
 
   private final AltsActions alts;
   private long holdEndTime;
@@ -341,7 +346,11 @@ final class ChannelActions {
       transaction.addRandomSteps();
       transaction.addAck(delivery, value);
       // The session on the coordinator can expire while the one that holds the delivery lives on.
-      transaction.setUnknownOutcomeHandler(() -> holdDelivery(delivery, value));
+      transaction.setUnknownOutcomeHandler(
+          () -> {
+            possiblyAcknowledged.add(delivery);
+            holdDelivery(delivery, value);
+          });
       transaction.submitTransaction(result -> handleSettlement(delivery, value, result));
       return;
     }
@@ -396,7 +405,7 @@ final class ChannelActions {
   }
 
   private void handleSettlement(DeliveryId delivery, long value, Result result) {
-    if (value >= 0 && isRevoked(value, result)) {
+    if (value >= 0 && isRevoked(value, result) && !possiblyAcknowledged.contains(delivery)) {
       context.recordRevocation();
     } else if (!isRevoked(value, result)
         && (result instanceof Result.Failed || result instanceof Result.NotApplied)) {

@@ -92,7 +92,9 @@ final class ClientContext {
     }
     if (timeout == ClientCore.NO_TIMEOUT
         && !isClosing
-        && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE) {
+        && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE
+        && !(failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN
+            && history.allowsUnknownOutcomes)) {
       scheduler.trace("client", clientId, failure);
       recordRevocation();
     }
@@ -153,7 +155,9 @@ final class ClientContext {
               } else {
                 finishOperation(id);
                 if (!isClosing) {
-                  recordRevocation();
+                  if (!history.allowsUnknownOutcomes) {
+                    recordRevocation();
+                  }
                   unknownOutcomeHandlers.getOrDefault(id, () -> {}).run();
                 }
               }

@@ -17,6 +17,9 @@ final class HistoryRecorder {
   /** Whether a forced recovery may have lost acknowledged writes, and parts of transactions. */
   boolean allowsLostWrites;
 
+  /** Whether a forced recovery may have lost the result of a transaction whose session goes on. */
+  boolean allowsUnknownOutcomes;
+
   /**
    * The recorders of one cluster differ in {@code generation}, and so in the ids that they issue.
    */

@@ -70,6 +70,11 @@ public final class SimulatedWorkload {
     stopBackups();
   }
 
+  /** From now on, an unknown outcome is no sign that the client's session has expired. */
+  public void allowUnknownOutcomes() {
+    history.allowsUnknownOutcomes = true;
+  }
+
   public boolean allowsLostWrites() {
     return history.allowsLostWrites;
   }
@@ -173,6 +178,13 @@ public final class SimulatedWorkload {
       }
     }
     waitForOperations();
+    if (history.allowsLostWrites) {
+      // A value whose ack was lost with another shard's log stays held until its client closes.
+      getActiveClients().stream()
+          .filter(client -> !client.equals(drainer))
+          .forEach(SimulatedClient::closeClient);
+      waitForOperations();
+    }
   }
 
   /** Runs the simulation until every object and channel with a TTL has been deleted. */
