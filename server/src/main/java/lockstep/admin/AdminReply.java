@@ -1,5 +1,6 @@
 package lockstep.admin;
 
+import lockstep.cluster.Route;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.metrics.ActivityCounters;
@@ -85,7 +86,7 @@ public sealed interface AdminReply {
    * @param reachableShards those that, as far as this node knows, have or just had a leader
    */
   @Tag(21)
-  record Survivors(List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards)
+  record Survivors(List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards, List<Route> routes)
       implements AdminReply {}
 
   /** What a replica is doing. */

@@ -1,5 +1,6 @@
 package lockstep.admin;
 
+import lockstep.cluster.Lineage;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.wire.Tag;
@@ -49,10 +50,11 @@ public sealed interface RecoveryRequest {
    *
    * @param epoch above every epoch that the cluster has used
    * @param source one of the node's survivors, or null for an empty shard
-   * @param unixSeconds the time of the command, which distinguishes two recoveries with one epoch
+   * @param unixSeconds the time of the command, which orders the routes of two with one epoch
+   * @param parents the histories that the new group replaces
    */
   @Tag(6)
-  record Force(int shard, int epoch, @Nullable Survivor source, long unixSeconds)
+  record Force(int shard, int epoch, @Nullable Survivor source, long unixSeconds, List<Lineage> parents)
       implements RecoveryRequest {}
 
   /**

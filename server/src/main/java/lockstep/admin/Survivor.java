@@ -1,5 +1,6 @@
 package lockstep.admin;
 
+import lockstep.cluster.Lineage;
 import lockstep.raft.Membership;
 import lockstep.shard.link.Epochs;
 
@@ -19,7 +20,8 @@ public record Survivor(
     long historyId,
     long lastTerm,
     long lastIndex,
-    Membership membership) {
+    Membership membership,
+    Lineage lineage) {
   /** From the least to the most trustworthy. */
   public enum Condition {
     QUARANTINED,
@@ -36,8 +38,8 @@ public record Survivor(
   public boolean conflictsWith(Survivor other) {
     return isDiverged()
         || other.isDiverged()
-        || Epochs.getRecoveryId(membership.nextReplicaId())
-            != Epochs.getRecoveryId(other.membership.nextReplicaId())
+        || lineage.groupId() != other.lineage.groupId()
+        || lineage.conflictsWith(other.lineage)
         || Epochs.areOtherHistories(historyId, other.historyId);
   }
 

@@ -1,5 +1,6 @@
 package lockstep.cli;
 
+import lockstep.cluster.ClusterDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -76,6 +77,21 @@ final class ForceCommand extends AdminCommand {
             "forced %d shards; each has one replica until `lockstep status` reports healthy%n",
             steps.size());
       }
+      printAbsentNodeAdvice(recovery.getStatus(), output);
+    }
+  }
+
+  /** The host marker of such a node would confirm a peer's disk from before this command. */
+  private static void printAbsentNodeAdvice(ClusterStatus status, PrintWriter output) {
+    List<Integer> absentNodeIds =
+        status.descriptor().getCurrentNodes().stream()
+            .map(ClusterDescriptor.NodeDescriptor::nodeId)
+            .filter(nodeId -> !status.isNodeUp(nodeId))
+            .toList();
+    if (!absentNodeIds.isEmpty()) {
+      output.printf(
+          "Nodes %s do not know of this recovery. Replace them, or reboot their hosts before they rejoin.%n",
+          absentNodeIds);
     }
   }
 

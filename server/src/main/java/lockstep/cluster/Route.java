@@ -25,6 +25,10 @@ public record Route(
     return term > other.term || (term == other.term && version > other.version);
   }
 
+  public Lineage getLineage() {
+    return Lineage.of(membership, term);
+  }
+
   public boolean isLedBy(int nodeId) {
     return leader != null && leader == nodeId;
   }

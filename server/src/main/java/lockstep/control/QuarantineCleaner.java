@@ -1,5 +1,9 @@
 package lockstep.control;
 
+import lockstep.replica.recovery.QuarantinedReplica;
+import lockstep.raft.EntryId;
+import java.util.List;
+import java.io.IOException;
 import lockstep.cluster.Route;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
@@ -59,26 +63,36 @@ final class QuarantineCleaner {
                         && (loops.getHost(route.shard()).isSettledFor(route)
                             || (isSpaceNeeded && hasMajorityElsewhere(route))))) {
       hasQuarantine = false;
-      if (isQuarantineOlderThanForce()) {
-        LOGGER.warn("the quarantine precedes a forced recovery; renaming its files to unchosen-*");
-        services.runInBackground(storage::keepQuarantineAsUnchosen);
-      } else {
-        LOGGER.info(
-            "{}; deleting the quarantined files",
-            isSpaceNeeded
-                ? "the rebuild lacks disk space, and every shard has a majority"
-                : "every replica has been rebuilt");
-        services.runInBackground(storage::deleteQuarantine);
-      }
+      List<Route> routes = services.routes().getRoutes();
+      services.runInBackground(() -> removeQuarantine(routes, isSpaceNeeded));
+    }
+  }
+
+  /** Blocks. */
+  private void removeQuarantine(List<Route> routes, boolean isSpaceNeeded) throws IOException {
+    if (hasOtherHistory(routes)) {
+      LOGGER.warn("a forced recovery did not choose the quarantine; renaming its files to unchosen-*");
+      storage.keepQuarantineAsUnchosen();
+    } else {
+      LOGGER.info(
+          "{}; deleting the quarantined files",
+          isSpaceNeeded
+              ? "the rebuild lacks disk space, and every shard has a majority"
+              : "every replica has been rebuilt");
+      storage.deleteQuarantine();
     }
   }
 
   /** Such a quarantine may have acknowledged writes that the shard has continued without. */
-  private boolean isQuarantineOlderThanForce() {
-    return services.quarantinedCommits().entrySet().stream()
-        .anyMatch(
-            commit ->
-                Epochs.getLinkEpoch(commit.getValue().term())
-                    < Epochs.getLinkEpoch(services.routes().getRoute(commit.getKey()).term()));
+  private boolean hasOtherHistory(List<Route> routes) throws IOException {
+    for (Route route : routes) {
+      EntryId commit = services.quarantinedCommits().get(route.shard());
+      if (commit != null
+          && (Epochs.getEpoch(commit.term()) != Epochs.getEpoch(route.term())
+              || Epochs.getTermSkipId(commit.term()) != Epochs.getTermSkipId(route.term()))) {
+        return true;
+      }
+    }
+    return QuarantinedReplica.hasOtherGroup(services.environment().disk(), routes);
   }
 }

@@ -2,6 +2,8 @@ package lockstep.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import lockstep.cluster.Route;
+import lockstep.cluster.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,8 +63,9 @@ public final class ForcedRecovery implements Closeable {
    * @param nodeId the node that becomes its only voter
    * @param source null if no copy of the shard survives
    * @param lostNodeIds the nodes whose voting replica is gone or quarantined
+   * @param parents the histories that the recovery replaces
    */
-  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds) {}
+  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds, List<Lineage> parents) {}
 
   private final ClusterAdmin admin;
   private final ClusterStatus status;
@@ -70,6 +73,10 @@ public final class ForcedRecovery implements Closeable {
   private final Map<Integer, AdminConnection> connections = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
+
+  /** By shard, the histories that the servers' routes name. None of their copies may survive. */
+  private final Map<Integer, List<Lineage>> routeLineages = new TreeMap<>();
+
   private int highestEpoch;
   private boolean hasRecentLeader;
 
@@ -172,6 +179,11 @@ public final class ForcedRecovery implements Closeable {
       AdminReply.Survivors answer = (AdminReply.Survivors) reply.await();
       survivors.addAll(answer.survivors());
       reachableShards.addAll(answer.reachableShards());
+      for (Route route : answer.routes()) {
+        routeLineages
+            .computeIfAbsent(route.shard(), shard -> new ArrayList<>())
+            .add(route.getLineage());
+      }
       highestEpoch = Math.max(highestEpoch, answer.highestEpoch());
     }
     for (Survivor survivor : survivors) {
@@ -186,34 +198,30 @@ public final class ForcedRecovery implements Closeable {
     }
   }
 
-  /** Leaves out the copies that an earlier recovery did not choose, as far as any server knows. */
-  private List<Survivor> selectCandidates(int shard, List<Survivor> copies) {
-    long latestTerm =
-        LongStream.concat(
-                copies.stream().mapToLong(Survivor::lastTerm),
-                status.nodeStatuses().values().stream()
-                    .flatMap(node -> node.routes().stream())
-                    .filter(route -> route.shard() == shard)
-                    .mapToLong(ShardRoute::term))
-            .max()
-            .orElse(0);
-    // A replica that only lags behind a later link epoch is still a member of the group.
-    return copies.stream()
-        .filter(
-            copy ->
-                copy.isQuarantined()
-                    ? Epochs.getLinkEpoch(copy.lastTerm()) >= Epochs.getLinkEpoch(latestTerm)
-                    : Epochs.getEpoch(Math.max(copy.lastTerm(), copy.membership().nextReplicaId()))
-                        >= Epochs.getEpoch(latestTerm))
+  /** Returns the lineages of {@code copies}, and those of the routes of {@code shard}. */
+  private List<Lineage> listLineages(int shard, List<Survivor> copies) {
+    return Stream.concat(
+            copies.stream().map(Survivor::lineage),
+            routeLineages.getOrDefault(shard, List.of()).stream())
+        .distinct()
         .toList();
   }
 
+  /** A replica that only lags behind a term skip is still a member of its group. */
+  private static boolean isUnchosen(Survivor copy, List<Lineage> lineages) {
+    return lineages.stream()
+        .filter(lineage -> copy.isQuarantined() || lineage.groupId() != copy.lineage().groupId())
+        .anyMatch(lineage -> lineage.supersedes(copy.lineage()));
+  }
+
   private void planStep(ClusterStatus.Shard shard, List<Survivor> allCopies) throws IOException {
-    List<Survivor> candidates = selectCandidates(shard.id(), allCopies);
+    List<Lineage> lineages = listLineages(shard.id(), allCopies);
+    List<Survivor> candidates =
+        allCopies.stream().filter(copy -> !isUnchosen(copy, lineages)).toList();
     List<Survivor> copies = findUndisputedHistory(candidates);
-    if (copies == null) {
+    if (copies == null || isDisputedByRoute(shard.id(), copies)) {
       Survivor named = findNamedCopy(shard.id(), candidates);
-      addStep(named, List.of(named));
+      addStep(named, List.of(named), lineages);
       return;
     }
     // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.
@@ -231,10 +239,18 @@ public final class ForcedRecovery implements Closeable {
       }
     } else if (best == null) {
       int nodeId = List.copyOf(connections.keySet()).get(shard.id() % connections.size());
-      steps.add(new Step(shard.id(), nodeId, null, shard.replicas()));
+      steps.add(new Step(shard.id(), nodeId, null, shard.replicas(), lineages));
     } else {
-      addStep(best, copies);
+      addStep(best, copies, listLineages(shard.id(), copies));
     }
+  }
+
+  /** A loaded replica compares its lineage with the route itself, and is then diverged. */
+  private boolean isDisputedByRoute(int shard, List<Survivor> copies) {
+    return !copies.isEmpty()
+        && copies.stream().allMatch(Survivor::isQuarantined)
+        && listLineages(shard, List.of()).stream()
+            .anyMatch(route -> copies.stream().noneMatch(copy -> copy.lineage().includes(route)));
   }
 
   /**
@@ -279,7 +295,7 @@ public final class ForcedRecovery implements Closeable {
                     .collect(Collectors.joining("; "))));
   }
 
-  private void addStep(Survivor source, List<Survivor> history) {
+  private void addStep(Survivor source, List<Survivor> history, List<Lineage> parents) {
     List<Integer> lostNodeIds =
         source.membership().getVoters().stream()
             .filter(
@@ -289,7 +305,7 @@ public final class ForcedRecovery implements Closeable {
             .map(Member::nodeId)
             .sorted()
             .toList();
-    steps.add(new Step(source.shard(), source.nodeId(), source, lostNodeIds));
+    steps.add(new Step(source.shard(), source.nodeId(), source, lostNodeIds, parents));
   }
 
   /** Returns whether a majority of the voters of the most recent loaded replica is running. */
@@ -334,7 +350,7 @@ public final class ForcedRecovery implements Closeable {
                   step.shard(),
                   highestEpoch + 1,
                   step.source(),
-                  admin.getClock().getInstant().getEpochSecond()),
+                  admin.getClock().getInstant().getEpochSecond(), step.parents()),
               STEP_TIMEOUT)
           .await();
       progress.countShard();

@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.cluster.Lineage;
 import java.util.List;
 import java.util.Objects;
 import lockstep.admin.AdminReply.MemberStatus;
@@ -392,7 +393,8 @@ final class Replica {
         recovery.getHistoryId(),
         log.getLastTerm(),
         log.getLastIndex(),
-        log.getMembership(log.getLastIndex()));
+        log.getMembership(log.getLastIndex()),
+ Lineage.of(log));
   }
 
   /** Ends this replica, and returns its state after every entry, committed or not. */

@@ -1,5 +1,6 @@
 package lockstep.replica;
 
+import lockstep.cluster.Lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -325,9 +326,10 @@ public final class ShardHost {
    *
    * @param state the state to continue from, or null for that of the node's replica
    * @param formerNodeIds the nodes of the replaced group
+   * @param parents the histories that the new group replaces
    */
   public CompletableFuture<?> startEpoch(
-      int epoch, long unixSeconds, @Nullable StateMachine state, List<Integer> formerNodeIds) {
+      int epoch, long unixSeconds, @Nullable StateMachine state, List<Integer> formerNodeIds, List<Lineage> parents) {
     UnchosenReplica unchosen = state != null && replica != null ? replica.stopAsUnchosen() : null;
     StateMachine machine =
         state != null ? state : Objects.requireNonNull(replica).stopAfterAllEntries();
@@ -337,8 +339,9 @@ public final class ShardHost {
     long replicaId = Epochs.createFirstReplicaId(epoch, unixSeconds);
     Member member =
         new Member(replicaId, directory.getOwnNodeId(), directory.getOwnIncarnation(), true);
+    long groupId = 1 + context.nextRandom(Long.MAX_VALUE);
     Membership membership =
-        new Membership(List.of(member), replicaId + 1).withLostNodes(formerNodeIds);
+        Membership.createForced(member, Lineage.createLineageIds(groupId, parents)).withLostNodes(formerNodeIds);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     context.runInBackground(
         () -> {
@@ -435,12 +438,12 @@ public final class ShardHost {
   /** Ends or stops {@code current} if the shard's {@code route} excludes it. */
   private void checkReplica(Replica current, Route route) {
     long replicaId = current.getReplicaId();
-    if (current.getRecovery().stopIfRival(route.membership().nextReplicaId())) {
+    if (current.getRecovery().stopIfRival(route.membership(), route.term())) {
       // Every node keeps the same one of the two routes, so only this side notices the other.
       for (Member rival : route.membership().members()) {
         context
             .getBatch()
-            .addMessage(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, replicaId));
+            .addMessage(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, current.getRecovery().getLineage()));
       }
     } else if (current.getRecovery().isUnchosen(route)) {
       if (canReplaceReplica()

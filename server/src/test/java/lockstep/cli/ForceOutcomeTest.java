@@ -3,6 +3,7 @@ package lockstep.cli;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import lockstep.cluster.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -79,7 +80,26 @@ class ForceOutcomeTest {
   @Test
   void operatorNamesOneOfTwoRecoveriesWithOneEpoch() throws IOException {
     assertOperatorChooses(
-        createForcedSurvivor(0, 1, 1_800_000_000), createForcedSurvivor(1, 1, 1_800_000_100));
+        createForcedSurvivor(0, 1, List.of()), createForcedSurvivor(1, 1, List.of()));
+  }
+
+  @Test
+  void operatorNamesOneOfTwoUnrelatedRecoveriesWithDifferentEpochs() throws IOException {
+    assertOperatorChooses(
+        createForcedSurvivor(0, 2, List.of()), createForcedSurvivor(1, 1, List.of()));
+  }
+
+  @Test
+  void operatorNamesOneOfTwoUnrelatedTermSkipsWithDifferentLinkEpochs() throws IOException {
+    assertOperatorChooses(
+        createSurvivor(0, Survivor.Condition.RUNNING, SERVED_TERM),
+        createSurvivor(1, Survivor.Condition.RUNNING, Epochs.raiseLinkEpoch(1, 2)));
+  }
+
+  /** Format 3 records no lineage. */
+  @Test
+  void operatorNamesOneOfTwoRecoveriesOfAnEarlierRelease() throws IOException {
+    assertOperatorChooses(createSurvivorOfGroup(0, 2, List.of()), createSurvivorOfGroup(1, 1, List.of()));
   }
 
   private static void assertOperatorChooses(Survivor... copies) throws IOException {
@@ -103,7 +123,8 @@ class ForceOutcomeTest {
 
   @Test
   void copyThatAnEarlierRecoveryDidNotChooseCannotBeNamed() throws IOException {
-    List<Survivor> copies = List.of(createForcedSurvivor(0, 2, 0), createForcedSurvivor(1, 1, 0));
+    Survivor ancestor = createForcedSurvivor(1, 1, List.of());
+    List<Survivor> copies = List.of(createForcedSurvivor(0, 2, List.of(ancestor.lineage())), ancestor);
     assertThat(
             runForce(
                     List.of("--dry-run", "--from-node", "1"),
@@ -124,17 +145,22 @@ class ForceOutcomeTest {
     assertThat(outcome.requireOutput()).contains("nothing to force");
   }
 
-  private static Survivor createForcedSurvivor(int nodeId, int epoch, long unixSeconds) {
-    long replicaId = Epochs.createFirstReplicaId(epoch, unixSeconds);
+  private static Survivor createForcedSurvivor(int nodeId, int epoch, List<Lineage> parents) {
+    return createSurvivorOfGroup(nodeId, epoch, Lineage.createLineageIds(/* groupId= */ 100 + nodeId, parents));
+  }
+
+  private static Survivor createSurvivorOfGroup(int nodeId, int epoch, List<Long> lineageIds) {
+    long replicaId = Epochs.createFirstReplicaId(epoch, 1_800_000_000);
     Membership membership =
-        new Membership(List.of(new Member(replicaId, nodeId, 1, true)), replicaId + 1);
+        Membership.createForced(new Member(replicaId, nodeId, 1, true), lineageIds);
+    long term = Epochs.getBase(epoch) + 1;
     return new Survivor(
-        0, nodeId, 1, Survivor.Condition.QUARANTINED, 0, Epochs.getBase(epoch) + 1, 5, membership);
+        0, nodeId, 1, Survivor.Condition.QUARANTINED, 0, term, 5, membership, Lineage.of(membership, term));
   }
 
   /** Returns a copy whose history has only {@code term}. */
   private static Survivor createSurvivor(int nodeId, Survivor.Condition condition, long term) {
-    return new Survivor(0, nodeId, 1, condition, term, term, 5, VOTERS);
+    return new Survivor(0, nodeId, 1, condition, term, term, 5, VOTERS, Lineage.of(VOTERS, term));
   }
 
   private static CommandOutcome planForce(Survivor... survivors) throws IOException {
@@ -151,7 +177,7 @@ class ForceOutcomeTest {
    * from 1 to {@code finalTerm} with the last role.
    */
   private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
-    Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS);
+    Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS, Lineage.of(VOTERS, 1));
     return runForce(List.of("--accept-data-loss"), List.of(survivor), finalTerm, roles);
   }
 
@@ -209,7 +235,7 @@ class ForceOutcomeTest {
         return new AdminReply.NodeStatus(
             0, 1, "zone", descriptor, 0, List.of(), List.of(replica), null);
       } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {
-        return new AdminReply.Survivors(survivors, 0, List.of());
+        return new AdminReply.Survivors(survivors, 0, List.of(), List.of());
       }
       return new AdminReply.Done();
     }

@@ -239,9 +239,8 @@ public final class SimulatedCluster {
   }
 
   /** Makes {@code survivor} the only voter of the shards that it has, as {@code force} does. */
-  public void forceShards(SimulatedServer survivor) {
+  public void forceShards(SimulatedServer survivor, int epoch) {
     Address address = survivor.getOptions().listenAddress();
-    int epoch = ++lastEpoch;
     admin.sendRequest(
         address,
         new AdminRequest.Recover(new RecoveryRequest.FindSurvivors()),
@@ -251,7 +250,7 @@ public final class SimulatedCluster {
                 address,
                 new AdminRequest.Recover(
                     new RecoveryRequest.Force(
-                        source.shard(), epoch, source, /* unixSeconds= */ 1)));
+                        source.shard(), epoch, source, /* unixSeconds= */ 1, List.of(source.lineage()))));
           }
         });
   }

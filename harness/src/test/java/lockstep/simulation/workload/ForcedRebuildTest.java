@@ -86,7 +86,7 @@ class ForcedRebuildTest {
       server.getDisk().erase();
     }
     nodes.scheduler.runFor(10 * SECOND);
-    nodes.cluster.forceShards(servers.get(0));
+    nodes.cluster.forceShards(servers.get(0), /* epoch= */ 1);
     nodes.scheduler.runFor(10 * SECOND);
     // The other replacement stays down, so every shard keeps too few members.
     SimulatedServer observed = replacements.get(1);

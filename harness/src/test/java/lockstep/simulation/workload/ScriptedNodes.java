@@ -5,7 +5,11 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.recovery.ForcedRecovery;
+import lockstep.simulation.cluster.CommandProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -263,6 +267,17 @@ final class ScriptedNodes {
   void assertUnanswered(CompletableFuture<Long> result) {
     scheduler.runFor(10 * SECOND);
     assertThat(result).isNotDone();
+  }
+
+  /** Runs the production {@code force} once the servers have noticed their failed peers. */
+  void runForce(Integer... historyNodeIds) throws IOException {
+    scheduler.runFor(5 * SECOND);
+    List<Address> seeds =
+        cluster.getServers().stream().map(server -> server.getOptions().listenAddress()).toList();
+    try (ClusterAdmin admin = CommandProcess.startAdmin(scheduler, network, seeds, 10 * TIMEOUT);
+        ForcedRecovery recovery = ForcedRecovery.plan(admin, List.of(historyNodeIds))) {
+      recovery.execute();
+    }
   }
 
   StatusRound awaitHealthy() {

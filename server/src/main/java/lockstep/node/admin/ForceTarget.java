@@ -1,5 +1,6 @@
 package lockstep.node.admin;
 
+import lockstep.cluster.Lineage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +66,8 @@ final class ForceTarget {
                     cluster.getShards().getHosts().stream()
                         .map(ShardHost::getShard)
                         .filter(cluster.getServices().reachability()::isReachable)
-                        .toList()));
+                        .toList(),
+                    cluster.getServices().routes().getRoutes()));
   }
 
   private synchronized List<Survivor> readQuarantines() throws IOException {
@@ -83,7 +85,8 @@ final class ForceTarget {
                 replica.computeHistoryId(),
                 log.getLastTerm(),
                 log.getLastIndex(),
-                log.getMembership(log.getLastIndex())),
+                log.getMembership(log.getLastIndex()),
+ Lineage.of(log)),
             replica);
       }
     }
@@ -130,7 +133,8 @@ final class ForceTarget {
                       request.epoch(),
                       request.unixSeconds(),
                       state.orElse(null),
-                      former.listAllNodeIds());
+                      former.listAllNodeIds(),
+ request.parents());
             },
             owner)
         .thenApply(unused -> new AdminReply.Done());

@@ -1,5 +1,6 @@
 package lockstep.replica.context;
 
+import lockstep.cluster.Lineage;
 import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftMessage;
@@ -63,24 +64,24 @@ public sealed interface ReplicaMessage {
    * @param lastCommit the last entry that the sender counts as committed
    */
   @Tag(22)
-  record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry) implements ReplicaMessage {}
+  record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry, Lineage lineage) implements ReplicaMessage {}
 
   /**
    * The answer of the leader of {@code term} to an {@link EntryQuery}.
    *
-   * @param hasCommitted whether a majority has followed that leader
+   * @param isSuperseded whether a majority has followed that leader, and its lineage supersedes the asker's
    */
   @Tag(23)
-  record EntryReport(int shard, long term, boolean isReplaceable, boolean hasCommitted)
+  record EntryReport(int shard, long term, boolean isReplaceable, boolean isSuperseded)
       implements ReplicaMessage {}
 
   /** Asks the leader to replace the sender's member {@code replicaId} by a learner. */
   @Tag(40)
   record ReplicaGone(int shard, long replicaId) implements ReplicaMessage {}
 
-  /** The sender's replica stems from another forced recovery with the epoch of the receiver's. */
+  /** The sender's replica has stopped, because its lineage conflicts with the receiver's route. */
   @Tag(41)
-  record RivalReplica(int shard, long replicaId) implements ReplicaMessage {}
+  record RivalReplica(int shard, Lineage lineage) implements ReplicaMessage {}
 
   /** A client has proved that the shard committed {@code entry}, which its leader lacked. */
   @Tag(150)

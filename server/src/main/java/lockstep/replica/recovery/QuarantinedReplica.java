@@ -1,5 +1,7 @@
 package lockstep.replica.recovery;
 
+import lockstep.cluster.Route;
+import lockstep.cluster.Lineage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -79,10 +81,27 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
         for (WalReplay replay : replayAllValidRecords(storage)) {
           replay.findLastCommits().forEach(mergeCommit);
         }
-        readSnapshotCommits(storage).forEach(mergeCommit);
+        readSnapshotPrefixes(storage).forEach((shard, prefix) -> mergeCommit.accept(shard, prefix.getLastEntryId()));
       }
     }
     return Map.copyOf(commits);
+  }
+
+  /** Returns whether a snapshot in a quarantine on {@code disk} has another group than its route. */
+  public static boolean hasOtherGroup(Disk disk, List<Route> routes) throws IOException {
+    boolean hasOtherGroup = false;
+    for (InactiveStorage storage : InactiveStorage.openQuarantines(disk)) {
+      try (storage) {
+        Map<Integer, LogPrefix> prefixes = readSnapshotPrefixes(storage);
+        for (Route route : routes) {
+          LogPrefix prefix = prefixes.get(route.shard());
+          hasOtherGroup |=
+              prefix != null
+                  && Lineage.getGroupId(prefix.membership()) != route.getLineage().groupId();
+        }
+      }
+    }
+    return hasOtherGroup;
   }
 
   /** Returns one replay of an intact WAL, and one more for each fragment of a damaged WAL. */
@@ -103,17 +122,17 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
     return replays;
   }
 
-  private static Map<Integer, EntryId> readSnapshotCommits(InactiveStorage storage)
+  private static Map<Integer, LogPrefix> readSnapshotPrefixes(InactiveStorage storage)
       throws IOException {
-    Map<Integer, EntryId> commits = new TreeMap<>();
+    Map<Integer, LogPrefix> prefixes = new TreeMap<>();
     for (int shard : storage.getSnapshots().listShards()) {
       try (InputStream input = storage.getSnapshots().open(shard)) {
-        commits.put(shard, SnapshotFormat.readHeader(input).prefix().getLastEntryId());
+        prefixes.put(shard, SnapshotFormat.readHeader(input).prefix());
       } catch (DamagedStorageException damage) {
         LOGGER.warn("shard {}: a quarantined snapshot is unusable: {}", shard, damage.getMessage());
       }
     }
-    return commits;
+    return prefixes;
   }
 
   /** Returns the {@link ForkDetector#getHistoryId} of the whole log. */

@@ -1,5 +1,7 @@
 package lockstep.replica.recovery;
 
+import lockstep.raft.Membership;
+import lockstep.cluster.Lineage;
 import java.util.List;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.cluster.Route;
@@ -119,6 +121,10 @@ public final class RecoveryState {
   /** Handles the messages that the guards of two replicas exchange, and ignores others. */
   public void handleMessage(int sourceNodeId, ReplicaMessage message) {
     if (message instanceof ReplicaMessage.LogReport report) {
+      if (report.summary() != null) {
+        // The gate could otherwise open before the other group has seen this one's route.
+        stopIfRival(report.summary().log().membership(), report.summary().log().term());
+      }
       forkDetector.handleReport(sourceNodeId, report);
       gate.handleReport(sourceNodeId, report);
     } else if (message instanceof ReplicaMessage.EntryQuery query) {
@@ -128,7 +134,7 @@ public final class RecoveryState {
     } else if (message instanceof ReplicaMessage.CommitLost lost) {
       handleLostCommit(lost.entry());
     } else if (message instanceof ReplicaMessage.RivalReplica rival) {
-      stopIfRival(rival.replicaId());
+      stopIfRival(rival.lineage());
     }
   }
 
@@ -213,22 +219,34 @@ public final class RecoveryState {
     if (!isDiverged) {
       handleContradiction(leaderNodeId);
     }
-    isUnchosen |=
-        report.hasCommitted()
-            && Epochs.getLinkEpoch(report.term())
-                > Epochs.getLinkEpoch(raft.getLog().getLastTerm());
+    isUnchosen |= report.isSuperseded();
+  }
+
+  public Lineage getLineage() {
+    return Lineage.of(raft.getLog());
   }
 
   /** Returns whether a forced recovery has continued the shard without this replica. */
   public boolean isUnchosen(Route route) {
+    // A learner has the lineage of the shard's first group until it has fetched a snapshot.
     return isUnchosen
-        || Epochs.getEpoch(route.membership().nextReplicaId())
-            > Epochs.getEpoch(raft.getReplicaId());
+        || (Epochs.getRecoveryId(route.membership().nextReplicaId())
+                > Epochs.getRecoveryId(raft.getReplicaId())
+            && route.getLineage().includes(getLineage()));
   }
 
-  /** Stops this replica, and returns true, if {@code otherId} is of a rival forced recovery. */
-  public boolean stopIfRival(long otherId) {
-    boolean isRival = Epochs.areRivalRecoveries(raft.getReplicaId(), otherId);
+  /**
+   * Stops this replica, and returns true, if the history that has {@code membership} in {@code
+   * term} belongs to another group, and neither lineage includes the other.
+   */
+  public boolean stopIfRival(Membership membership, long term) {
+    return Lineage.getGroupId(membership) != Lineage.getGroupId(raft.getMembership())
+        && stopIfRival(Lineage.of(membership, term));
+  }
+
+  private boolean stopIfRival(Lineage other) {
+    Lineage own = getLineage();
+    boolean isRival = own.groupId() != other.groupId() && own.conflictsWith(other);
     if (isRival && !isDiverged) {
       LOGGER.error(
           "shard {}: two runs of `force` have created different histories; the shard stops until one is named. See `lockstep status`",

@@ -1,5 +1,6 @@
 package lockstep.replica.recovery;
 
+import lockstep.cluster.Lineage;
 import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
 import lockstep.raft.LeaderRole;
@@ -104,7 +105,7 @@ public final class RemovalCheck {
           .addMessage(
               leader,
               new ReplicaMessage.EntryQuery(
-                  shard, findRequiredEntry(), log.getEntryId(log.getLastIndex())));
+                  shard, findRequiredEntry(), log.getEntryId(log.getLastIndex()), Lineage.of(log)));
     }
   }
 
@@ -121,12 +122,14 @@ public final class RemovalCheck {
     if (isReplaceable
         || leader.hasCommittedEntry()
         || RecoveryGate.hasSkippedTerms(query.lastEntry().term(), raft.getTerm())) {
+      boolean isSuperseded =
+          leader.hasCommittedEntry() && Lineage.of(raft.getLog()).supersedes(query.lineage());
       context
           .getBatch()
           .addMessage(
               sourceNodeId,
               new ReplicaMessage.EntryReport(
-                  shard, raft.getTerm(), isReplaceable, leader.hasCommittedEntry()));
+                  shard, raft.getTerm(), isReplaceable, isSuperseded));
     }
   }
 

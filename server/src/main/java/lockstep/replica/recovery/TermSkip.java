@@ -11,10 +11,7 @@ public record TermSkip(int linkEpoch, long unixSeconds) {
   /** Terms that an absent voter may have used. Reusing one would hide a conflict with its log. */
   static final long MIN_TERM_COUNT = 1 << 16;
 
-  /** Bits 22 to 31 of a term are the index of its range. Attempt ids use the lower bits. */
-  private static final int RANGE_SHIFT = 22;
-
-  private static final long RANGE_MASK = 0x3FFL << RANGE_SHIFT;
+  private static final long RANGE_MASK = 0x3FFL << Epochs.TERM_RANGE_SHIFT;
   private static final long SECONDS_PER_RANGE = 4;
 
   /** The highest indexes stay unused, so that elections do not carry into the link epoch. */
@@ -23,7 +20,7 @@ public record TermSkip(int linkEpoch, long unixSeconds) {
   /** Returns the term after which a shard continues whose highest known term is {@code term}. */
   long skipTerms(long term) {
     long minTerm = term + MIN_TERM_COUNT;
-    long rangeOffset = Math.floorMod(unixSeconds / SECONDS_PER_RANGE, RANGE_COUNT) << RANGE_SHIFT;
+    long rangeOffset = Math.floorMod(unixSeconds / SECONDS_PER_RANGE, RANGE_COUNT) << Epochs.TERM_RANGE_SHIFT;
     return Math.max(
         minTerm, (Epochs.raiseLinkEpoch(minTerm, linkEpoch) & ~RANGE_MASK) + rangeOffset);
   }

@@ -9,6 +9,10 @@ public final class Epochs {
   public static final int MAX_EPOCH = Short.MAX_VALUE;
   private static final int COUNTER_BITS = 48;
   private static final int LINK_EPOCH_SHIFT = 32;
+
+  /** Bits 22 to 31 of a term are the index of its range. Attempt ids use the lower bits. */
+  public static final int TERM_RANGE_SHIFT = 22;
+
   private static final int REPLICA_COUNTER_BITS = 17;
 
   /** 2026-01-01 in Unix time. */
@@ -54,6 +58,11 @@ public final class Epochs {
     return term + ((long) Math.max(0, epoch - getLinkEpochBits(term)) << LINK_EPOCH_SHIFT);
   }
 
+  /** Returns the link epoch and the range of {@code term}, or 0 if its group has skipped no terms. */
+  public static long getTermSkipId(long term) {
+    return getLinkEpochBits(term) == 0 ? 0 : (term - getBase(getEpoch(term))) >>> TERM_RANGE_SHIFT;
+  }
+
   private static int getLinkEpochBits(long term) {
     return (int) (term >>> LINK_EPOCH_SHIFT) & MAX_EPOCH;
   }
@@ -68,15 +77,7 @@ public final class Epochs {
     return getBase(epoch) + (seconds << REPLICA_COUNTER_BITS);
   }
 
-  /**
-   * Returns whether two replica ids stem from forced recoveries that did not know of each other.
-   */
-  public static boolean areRivalRecoveries(long replicaId, long otherId) {
-    return getEpoch(replicaId) == getEpoch(otherId)
-        && getRecoveryId(replicaId) != getRecoveryId(otherId);
-  }
-
-  /** Returns a number that identifies a Raft group, and is higher in a later epoch. */
+  /** Returns a number that orders the routes of Raft groups, and is higher in a later epoch. */
   public static long getRecoveryId(long replicaId) {
     return getEpoch(replicaId) == 0 ? 0 : replicaId >>> REPLICA_COUNTER_BITS;
   }
