@@ -4,7 +4,7 @@
 to complete the transactions that the first had aborted, and could not if a key had changed since. The command also ordered histories by term
 or by the clock, and every replica that it did not choose was deleted. Three earlier fixes (k302, k555, k575) had each added a case to that order.
 
-**Rule.** A higher epoch always wins, because the operator created it knowingly. Histories with one epoch have no order: a running majority
+**Rule.** A forced history replaces only those in its [lineage](force-lineage.md). Other histories have no order: within one Raft group a running majority
 keeps serving, and otherwise the shard stops until `--from-node` names one. No copy is deleted.
 
 ## How to keep an unchosen replica
@@ -20,7 +20,7 @@ After a `force` that only ends a wait, the returning replica is still a member, 
 It gives up its data only to a leader that has committed an entry. A returning server with higher terms can be elected by the replicas
 of the other history, and without that condition they would all have yielded to it.
 
-Two runs with one epoch that created new groups are still told apart by the time in their replica ids. Routes need some total order, so every
+Routes of two unrelated groups are still ordered by the epoch and the time in their replica ids. Routes need some total order, so every
 node keeps the same route, and only the other group notices the conflict. It reports it (`RivalReplica`), and both stop. Letting one group continue
 was rejected, because that is a choice by the clock.
 
@@ -31,7 +31,5 @@ The forced membership now lists the lost nodes. Making them learners was rejecte
 planner's limits on moves and capacity, and a spare server would wait for `replacement-delay-ms`. A new field would have needed a second decoder for
 old logs and snapshots. So they are placeholders at the end of the encoded list, which `Membership.members` leaves out.
 
-**Limit.** If no running server knows of an earlier `force`, a later one cannot know either. The two histories then stop when they meet, if their epochs are equal.
-A test on real processes showed that they need not be: after an interrupted and repeated command on node 0, and a later one on node 1 alone, 14 of 24 shards
-returned to node 0's history, and node 1's became unchosen files. Telling that from a deliberate second choice needs each group's whole lineage in its membership.
-One parent epoch misses longer chains, and comparing the times in the replica ids would stop healthy shards after a clock error. It was left as a limit, because one of two final choices must yield anyway, and no copy is deleted.
+**A wrong guess.** The first version of the rule was "a higher epoch always wins, because the operator created it knowingly". Two runs that reach no common
+server count independently, so the higher epoch can be the older history. [force-lineage.md](force-lineage.md) has the correction.
