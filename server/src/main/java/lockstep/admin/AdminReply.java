@@ -1,8 +1,8 @@
 package lockstep.admin;
 
-import lockstep.cluster.Route;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Route;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ShardRoute;
 import lockstep.shard.ShardStatistics;
@@ -86,7 +86,8 @@ public sealed interface AdminReply {
    * @param reachableShards those that, as far as this node knows, have or just had a leader
    */
   @Tag(21)
-  record Survivors(List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards, List<Route> routes)
+  record Survivors(
+      List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards, List<Route> routes)
       implements AdminReply {}
 
   /** What a replica is doing. */

@@ -1,8 +1,8 @@
 package lockstep.admin;
 
-import lockstep.cluster.Lineage;
 import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Lineage;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,8 @@ public sealed interface RecoveryRequest {
    * @param parents the histories that the new group replaces
    */
   @Tag(6)
-  record Force(int shard, int epoch, @Nullable Survivor source, long unixSeconds, List<Lineage> parents)
+  record Force(
+      int shard, int epoch, @Nullable Survivor source, long unixSeconds, List<Lineage> parents)
       implements RecoveryRequest {}
 
   /**

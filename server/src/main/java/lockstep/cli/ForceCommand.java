@@ -1,6 +1,5 @@
 package lockstep.cli;
 
-import lockstep.cluster.ClusterDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.stream.Collectors;
 import lockstep.admin.Survivor;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.cluster.ClusterDescriptor;
 import lockstep.recovery.ForcedRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,15 +1,15 @@
 package lockstep.control;
 
-import lockstep.replica.recovery.QuarantinedReplica;
-import lockstep.raft.EntryId;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import lockstep.cluster.Route;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.EntryId;
 import lockstep.raft.Member;
 import lockstep.replica.ShardLoops;
 import lockstep.replica.context.NodeServices;
+import lockstep.replica.recovery.QuarantinedReplica;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.NodeStorage;
 import org.slf4j.Logger;
@@ -71,7 +71,8 @@ final class QuarantineCleaner {
   /** Blocks. */
   private void removeQuarantine(List<Route> routes, boolean isSpaceNeeded) throws IOException {
     if (hasOtherHistory(routes)) {
-      LOGGER.warn("a forced recovery did not choose the quarantine; renaming its files to unchosen-*");
+      LOGGER.warn(
+          "a forced recovery did not choose the quarantine; renaming its files to unchosen-*");
       storage.keepQuarantineAsUnchosen();
     } else {
       LOGGER.info(

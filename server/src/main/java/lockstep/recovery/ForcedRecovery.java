@@ -2,8 +2,6 @@ package lockstep.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import lockstep.cluster.Route;
-import lockstep.cluster.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
@@ -25,7 +22,8 @@ import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
-import lockstep.protocol.ShardRoute;
+import lockstep.cluster.Lineage;
+import lockstep.cluster.Route;
 import lockstep.raft.Member;
 import lockstep.shard.link.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +63,12 @@ public final class ForcedRecovery implements Closeable {
    * @param lostNodeIds the nodes whose voting replica is gone or quarantined
    * @param parents the histories that the recovery replaces
    */
-  public record Step(int shard, int nodeId, @Nullable Survivor source, List<Integer> lostNodeIds, List<Lineage> parents) {}
+  public record Step(
+      int shard,
+      int nodeId,
+      @Nullable Survivor source,
+      List<Integer> lostNodeIds,
+      List<Lineage> parents) {}
 
   private final ClusterAdmin admin;
   private final ClusterStatus status;
@@ -350,7 +353,8 @@ public final class ForcedRecovery implements Closeable {
                   step.shard(),
                   highestEpoch + 1,
                   step.source(),
-                  admin.getClock().getInstant().getEpochSecond(), step.parents()),
+                  admin.getClock().getInstant().getEpochSecond(),
+                  step.parents()),
               STEP_TIMEOUT)
           .await();
       progress.countShard();

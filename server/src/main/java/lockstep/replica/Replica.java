@@ -1,12 +1,12 @@
 package lockstep.replica;
 
-import lockstep.cluster.Lineage;
 import java.util.List;
 import java.util.Objects;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
+import lockstep.cluster.Lineage;
 import lockstep.cluster.Route;
 import lockstep.invariant.Invariants;
 import lockstep.peer.PeerDirectory;
@@ -394,7 +394,7 @@ final class Replica {
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()),
- Lineage.of(log));
+        Lineage.of(log));
   }
 
   /** Ends this replica, and returns its state after every entry, committed or not. */

@@ -1,12 +1,12 @@
 package lockstep.replica;
 
-import lockstep.cluster.Lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
+import lockstep.cluster.Lineage;
 import lockstep.cluster.Placement;
 import lockstep.cluster.Route;
 import lockstep.peer.PeerDirectory;
@@ -329,7 +329,11 @@ public final class ShardHost {
    * @param parents the histories that the new group replaces
    */
   public CompletableFuture<?> startEpoch(
-      int epoch, long unixSeconds, @Nullable StateMachine state, List<Integer> formerNodeIds, List<Lineage> parents) {
+      int epoch,
+      long unixSeconds,
+      @Nullable StateMachine state,
+      List<Integer> formerNodeIds,
+      List<Lineage> parents) {
     UnchosenReplica unchosen = state != null && replica != null ? replica.stopAsUnchosen() : null;
     StateMachine machine =
         state != null ? state : Objects.requireNonNull(replica).stopAfterAllEntries();
@@ -341,7 +345,8 @@ public final class ShardHost {
         new Member(replicaId, directory.getOwnNodeId(), directory.getOwnIncarnation(), true);
     long groupId = 1 + context.nextRandom(Long.MAX_VALUE);
     Membership membership =
-        Membership.createForced(member, Lineage.createLineageIds(groupId, parents)).withLostNodes(formerNodeIds);
+        Membership.createForced(member, Lineage.createLineageIds(groupId, parents))
+            .withLostNodes(formerNodeIds);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     context.runInBackground(
         () -> {
@@ -443,7 +448,9 @@ public final class ShardHost {
       for (Member rival : route.membership().members()) {
         context
             .getBatch()
-            .addMessage(rival.nodeId(), new ReplicaMessage.RivalReplica(shard, current.getRecovery().getLineage()));
+            .addMessage(
+                rival.nodeId(),
+                new ReplicaMessage.RivalReplica(shard, current.getRecovery().getLineage()));
       }
     } else if (current.getRecovery().isUnchosen(route)) {
       if (canReplaceReplica()

@@ -3,7 +3,6 @@ package lockstep.cli;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import lockstep.cluster.Lineage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Lineage;
 import lockstep.local.FreeAddresses;
 import lockstep.protocol.HandshakeReply;
 import lockstep.raft.Member;
@@ -99,7 +99,8 @@ class ForceOutcomeTest {
   /** Format 3 records no lineage. */
   @Test
   void operatorNamesOneOfTwoRecoveriesOfAnEarlierRelease() throws IOException {
-    assertOperatorChooses(createSurvivorOfGroup(0, 2, List.of()), createSurvivorOfGroup(1, 1, List.of()));
+    assertOperatorChooses(
+        createSurvivorOfGroup(0, 2, List.of()), createSurvivorOfGroup(1, 1, List.of()));
   }
 
   private static void assertOperatorChooses(Survivor... copies) throws IOException {
@@ -124,7 +125,8 @@ class ForceOutcomeTest {
   @Test
   void copyThatAnEarlierRecoveryDidNotChooseCannotBeNamed() throws IOException {
     Survivor ancestor = createForcedSurvivor(1, 1, List.of());
-    List<Survivor> copies = List.of(createForcedSurvivor(0, 2, List.of(ancestor.lineage())), ancestor);
+    List<Survivor> copies =
+        List.of(createForcedSurvivor(0, 2, List.of(ancestor.lineage())), ancestor);
     assertThat(
             runForce(
                     List.of("--dry-run", "--from-node", "1"),
@@ -146,7 +148,8 @@ class ForceOutcomeTest {
   }
 
   private static Survivor createForcedSurvivor(int nodeId, int epoch, List<Lineage> parents) {
-    return createSurvivorOfGroup(nodeId, epoch, Lineage.createLineageIds(/* groupId= */ 100 + nodeId, parents));
+    return createSurvivorOfGroup(
+        nodeId, epoch, Lineage.createLineageIds(/* groupId= */ 100 + nodeId, parents));
   }
 
   private static Survivor createSurvivorOfGroup(int nodeId, int epoch, List<Long> lineageIds) {
@@ -155,7 +158,15 @@ class ForceOutcomeTest {
         Membership.createForced(new Member(replicaId, nodeId, 1, true), lineageIds);
     long term = Epochs.getBase(epoch) + 1;
     return new Survivor(
-        0, nodeId, 1, Survivor.Condition.QUARANTINED, 0, term, 5, membership, Lineage.of(membership, term));
+        0,
+        nodeId,
+        1,
+        Survivor.Condition.QUARANTINED,
+        0,
+        term,
+        5,
+        membership,
+        Lineage.of(membership, term));
   }
 
   /** Returns a copy whose history has only {@code term}. */
@@ -177,7 +188,8 @@ class ForceOutcomeTest {
    * from 1 to {@code finalTerm} with the last role.
    */
   private static CommandOutcome runForce(long finalTerm, ReplicaRole... roles) throws IOException {
-    Survivor survivor = new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS, Lineage.of(VOTERS, 1));
+    Survivor survivor =
+        new Survivor(0, 0, 1, Survivor.Condition.RUNNING, 0, 1, 1, VOTERS, Lineage.of(VOTERS, 1));
     return runForce(List.of("--accept-data-loss"), List.of(survivor), finalTerm, roles);
   }
 

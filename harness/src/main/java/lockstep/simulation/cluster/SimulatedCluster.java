@@ -250,7 +250,11 @@ public final class SimulatedCluster {
                 address,
                 new AdminRequest.Recover(
                     new RecoveryRequest.Force(
-                        source.shard(), epoch, source, /* unixSeconds= */ 1, List.of(source.lineage()))));
+                        source.shard(),
+                        epoch,
+                        source,
+                        /* unixSeconds= */ 1,
+                        List.of(source.lineage()))));
           }
         });
   }

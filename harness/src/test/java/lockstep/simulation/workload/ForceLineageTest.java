@@ -8,12 +8,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import lockstep.simulation.workload.ScriptedNodes.Client;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.workload.ScriptedNodes.Client;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +97,8 @@ class ForceLineageTest {
   /** Node 1 returns with the first of three generations. It saves each replica that it loses. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 2"})
-  void ancestorIsReplacedWithoutAnOperator(boolean isFirstForceFull, int expectedFileCount) throws IOException {
+  void ancestorIsReplacedWithoutAnOperator(boolean isFirstForceFull, int expectedFileCount)
+      throws IOException {
     if (isFirstForceFull) {
       forceAndWrite(1, 0);
       startServers(1);

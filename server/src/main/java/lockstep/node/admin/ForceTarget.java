@@ -1,6 +1,5 @@
 package lockstep.node.admin;
 
-import lockstep.cluster.Lineage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Lineage;
 import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;
 import lockstep.raft.Membership;
@@ -86,7 +86,7 @@ final class ForceTarget {
                 log.getLastTerm(),
                 log.getLastIndex(),
                 log.getMembership(log.getLastIndex()),
- Lineage.of(log)),
+                Lineage.of(log)),
             replica);
       }
     }
@@ -134,7 +134,7 @@ final class ForceTarget {
                       request.unixSeconds(),
                       state.orElse(null),
                       former.listAllNodeIds(),
- request.parents());
+                      request.parents());
             },
             owner)
         .thenApply(unused -> new AdminReply.Done());

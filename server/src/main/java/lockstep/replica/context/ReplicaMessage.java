@@ -64,12 +64,14 @@ public sealed interface ReplicaMessage {
    * @param lastCommit the last entry that the sender counts as committed
    */
   @Tag(22)
-  record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry, Lineage lineage) implements ReplicaMessage {}
+  record EntryQuery(int shard, EntryId lastCommit, EntryId lastEntry, Lineage lineage)
+      implements ReplicaMessage {}
 
   /**
    * The answer of the leader of {@code term} to an {@link EntryQuery}.
    *
-   * @param isSuperseded whether a majority has followed that leader, and its lineage supersedes the asker's
+   * @param isSuperseded whether a majority has followed that leader, and its lineage supersedes the
+   *     asker's
    */
   @Tag(23)
   record EntryReport(int shard, long term, boolean isReplaceable, boolean isSuperseded)

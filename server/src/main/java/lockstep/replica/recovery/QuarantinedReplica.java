@@ -1,7 +1,5 @@
 package lockstep.replica.recovery;
 
-import lockstep.cluster.Route;
-import lockstep.cluster.Lineage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,7 +12,9 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.Lineage;
 import lockstep.cluster.Placement;
+import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftLog;
@@ -81,13 +81,16 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
         for (WalReplay replay : replayAllValidRecords(storage)) {
           replay.findLastCommits().forEach(mergeCommit);
         }
-        readSnapshotPrefixes(storage).forEach((shard, prefix) -> mergeCommit.accept(shard, prefix.getLastEntryId()));
+        readSnapshotPrefixes(storage)
+            .forEach((shard, prefix) -> mergeCommit.accept(shard, prefix.getLastEntryId()));
       }
     }
     return Map.copyOf(commits);
   }
 
-  /** Returns whether a snapshot in a quarantine on {@code disk} has another group than its route. */
+  /**
+   * Returns whether a snapshot in a quarantine on {@code disk} has another group than its route.
+   */
   public static boolean hasOtherGroup(Disk disk, List<Route> routes) throws IOException {
     boolean hasOtherGroup = false;
     for (InactiveStorage storage : InactiveStorage.openQuarantines(disk)) {

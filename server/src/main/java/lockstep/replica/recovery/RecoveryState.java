@@ -1,11 +1,11 @@
 package lockstep.replica.recovery;
 
-import lockstep.raft.Membership;
-import lockstep.cluster.Lineage;
 import java.util.List;
 import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.cluster.Lineage;
 import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
+import lockstep.raft.Membership;
 import lockstep.raft.RaftMessage;
 import lockstep.raft.RaftReplica;
 import lockstep.replica.context.ReplicaContext;

@@ -128,8 +128,7 @@ public final class RemovalCheck {
           .getBatch()
           .addMessage(
               sourceNodeId,
-              new ReplicaMessage.EntryReport(
-                  shard, raft.getTerm(), isReplaceable, isSuperseded));
+              new ReplicaMessage.EntryReport(shard, raft.getTerm(), isReplaceable, isSuperseded));
     }
   }
 

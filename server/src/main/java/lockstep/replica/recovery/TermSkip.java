@@ -20,7 +20,8 @@ public record TermSkip(int linkEpoch, long unixSeconds) {
   /** Returns the term after which a shard continues whose highest known term is {@code term}. */
   long skipTerms(long term) {
     long minTerm = term + MIN_TERM_COUNT;
-    long rangeOffset = Math.floorMod(unixSeconds / SECONDS_PER_RANGE, RANGE_COUNT) << Epochs.TERM_RANGE_SHIFT;
+    long rangeOffset =
+        Math.floorMod(unixSeconds / SECONDS_PER_RANGE, RANGE_COUNT) << Epochs.TERM_RANGE_SHIFT;
     return Math.max(
         minTerm, (Epochs.raiseLinkEpoch(minTerm, linkEpoch) & ~RANGE_MASK) + rangeOffset);
   }

@@ -58,7 +58,9 @@ public final class Epochs {
     return term + ((long) Math.max(0, epoch - getLinkEpochBits(term)) << LINK_EPOCH_SHIFT);
   }
 
-  /** Returns the link epoch and the range of {@code term}, or 0 if its group has skipped no terms. */
+  /**
+   * Returns the link epoch and the range of {@code term}, or 0 if its group has skipped no terms.
+   */
   public static long getTermSkipId(long term) {
     return getLinkEpochBits(term) == 0 ? 0 : (term - getBase(getEpoch(term))) >>> TERM_RANGE_SHIFT;
   }
