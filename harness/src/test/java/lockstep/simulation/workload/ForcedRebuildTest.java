@@ -47,7 +47,7 @@ class ForcedRebuildTest {
     leader.endOutage();
     nodes.scheduler.runFor(10 * SECOND);
 
-    nodes.cluster.forceShards(survivor);
+    nodes.cluster.forceShards(survivor, /* epoch= */ 1);
 
     nodes.cluster.waitForStatus(
         "the shard has a leader", status -> status.hasLeaderWithMajority(0));
