@@ -29,3 +29,14 @@ The fourth allows a loss. A second workload with other names then shows that the
 - Killing a restore at a random moment rarely hit the few milliseconds in which some servers have the cluster. Repeating a fifth of the successful commands finds that planted bug at seed 23.
 - A stale position in the host marker showed only through a lost write, which needs about six independent choices to coincide, and about 1,000 seeds had missed it. The manual promises more
   than that: such a disk is quarantined without any peer. Checking that directly found the bug at seed 54.
+
+## What it found
+
+With a command in every seed, about 2,300 seeds gave six failures.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 3 | A learner fetched snapshot after snapshot | [Fixed](bugs/k591-snapshot-reply-is-below-the-base.md) |
+| 1 | A leader lost its disk and booted twice. Its route still named a live node, so `force` took the shard for reachable | Reachability now compares the incarnation |
+| 1 | The cleanup of an interrupted restore ran before the write that created its file | Fixed |
+| 1 | After a lossy `force`, a client had been told of an ack that its channel's shard never received. The value stayed held | Stated in the manual. Revoking every delivery of a dropped claim would also revoke them after a `force` that loses nothing |
