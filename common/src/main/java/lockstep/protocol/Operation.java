@@ -283,12 +283,11 @@ public sealed interface Operation {
   /**
    * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While
    * parked, the session counts as waiting on a take. Each value ends only one wait. Result: {@link
-   * Result.Notified} with at most {@code takeCount} notices, {@link Result.WouldBlock} if the taker
-   * expires, {@link Result.Done} if the channel is deleted, or {@link Result.Closed} where the poll
-   * would end in that.
+   * Result.Notified}, {@link Result.WouldBlock} if the taker expires, {@link Result.Done} if the
+   * channel is deleted, or {@link Result.Closed} where the poll would end in that.
    */
   @Tag(41)
-  record AwaitNotice(ObjectName channel, int takeCount) implements ChannelOperation {
+  record AwaitNotice(ObjectName channel) implements ChannelOperation {
     @Override
     public boolean canPark() {
       return true;

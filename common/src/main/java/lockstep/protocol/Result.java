@@ -79,14 +79,14 @@ public sealed interface Result {
   record Taken(DeliveredValue delivery) implements Result {}
 
   /**
-   * Asks the session for {@code noticeCount} polls. A notice reserves no value, but no other
-   * session is told of that value until a poll, {@link Operation.ReduceNotices} or the end of the
-   * taker epoch has ended the notice.
+   * Asks the session for one poll. A notice reserves no value, but no other session is told of that
+   * value until a poll, {@link Operation.ReduceNotices} or the end of the taker epoch has ended the
+   * notice.
    *
    * @param hasMoreValues whether the channel has further values, for which nobody has a notice
    */
   @Tag(30)
-  record Notified(int noticeCount, boolean hasMoreValues) implements Result {}
+  record Notified(boolean hasMoreValues) implements Result {}
 
   /**
    * Answers {@link Operation.StartAttempt}; {@code attemptNumber} is 1 plus the failed attempts.

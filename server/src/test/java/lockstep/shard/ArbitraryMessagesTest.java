@@ -230,7 +230,7 @@ class ArbitraryMessagesTest {
                 ? new Operation.CancelDemand(name)
                 : new Operation.ReduceNotices(name, (int) generateNumber());
         case 14 -> new Operation.Poll(name);
-        case 15 -> new Operation.AwaitNotice(name, (int) generateNumber());
+        case 15 -> new Operation.AwaitNotice(name);
         case 16 -> new Operation.Ack(generateDelivery());
         case 17, 18 ->
             random.nextInt(4) == 0

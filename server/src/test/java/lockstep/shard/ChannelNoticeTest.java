@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The notices with which the takes of {@code alts!} wait. */
 class ChannelNoticeTest {
-  private static final Result ONE_NOTICE = new Result.Notified(1, false);
+  private static final Result ONE_NOTICE = new Result.Notified(false);
 
   private final ShardFixture fixture = new ShardFixture(1);
   private final TestClient producer = fixture.connect(0);
@@ -42,8 +42,8 @@ class ChannelNoticeTest {
   /** Leaves {@code first} with the notice for one value, and {@code second} waiting. */
   private void notifyFirstOfTwo() {
     createChannel(ChannelBuffer.Kind.FIXED, 8);
-    first.call(new Operation.AwaitNotice(channel, 4));
-    second.call(new Operation.AwaitNotice(channel, 4));
+    first.call(new Operation.AwaitNotice(channel));
+    second.call(new Operation.AwaitNotice(channel));
     putValues("a");
     assertThat(first.results.get(1L)).isEqualTo(ONE_NOTICE);
     assertThat(second.unanswered).containsOnlyKeys(1L);
@@ -53,7 +53,7 @@ class ChannelNoticeTest {
   void eachValueEndsOneWait() {
     notifyFirstOfTwo();
     assertThat(first.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
-    assertThat(first.call(new Operation.AwaitNotice(channel, 1))).isNull();
+    assertThat(first.call(new Operation.AwaitNotice(channel))).isNull();
     assertThat(second.unanswered).containsOnlyKeys(1L);
     putValues("b");
     assertThat(second.results.get(1L)).isEqualTo(ONE_NOTICE);
@@ -61,13 +61,15 @@ class ChannelNoticeTest {
   }
 
   @Test
-  void oneWaitGetsNoticesForAllItsTakes() {
+  void bufferedAndParkedValuesGiveOneNoticeEach() {
     createChannel(ChannelBuffer.Kind.FIXED, 2);
     putValues("a", "b", "c", "d", "e");
-    assertThat(first.call(new Operation.AwaitNotice(channel, 3)))
-        .isEqualTo(new Result.Notified(3, true));
-    assertThat(second.call(new Operation.AwaitNotice(channel, 3)))
-        .isEqualTo(new Result.Notified(2, false));
+    Operation await = new Operation.AwaitNotice(channel);
+    for (TestClient taker : List.of(first, first, first, second)) {
+      assertThat(taker.call(await)).isEqualTo(new Result.Notified(true));
+    }
+    assertThat(second.call(await)).isEqualTo(new Result.Notified(false));
+    assertThat(second.call(await)).isNull();
   }
 
   @Test
@@ -98,18 +100,18 @@ class ChannelNoticeTest {
   @Test
   void promisedValueEndsEveryWait() {
     createChannel(ChannelBuffer.Kind.PROMISE, 1);
-    first.call(new Operation.AwaitNotice(channel, 4));
-    second.call(new Operation.AwaitNotice(channel, 2));
+    first.call(new Operation.AwaitNotice(channel));
+    second.call(new Operation.AwaitNotice(channel));
     putValues("a");
-    assertThat(first.results.get(1L)).isEqualTo(new Result.Notified(4, true));
-    assertThat(second.results.get(1L)).isEqualTo(new Result.Notified(2, true));
+    assertThat(first.results.get(1L)).isEqualTo(new Result.Notified(true));
+    assertThat(second.results.get(1L)).isEqualTo(new Result.Notified(true));
   }
 
   @Test
   void unbufferedChannelAcceptsOneOfferForEachWait() {
     createChannel(ChannelBuffer.Kind.UNBUFFERED, 0);
-    first.call(new Operation.AwaitNotice(channel, 1));
-    second.call(new Operation.AwaitNotice(channel, 1));
+    first.call(new Operation.AwaitNotice(channel));
+    second.call(new Operation.AwaitNotice(channel));
     Operation offer = new Operation.Offer(channel, new byte[1]);
     List<Long> offers = List.of(producer.send(offer), producer.send(offer));
     assertThat(producer.call(offer)).isEqualTo(new Result.WouldBlock());
@@ -121,8 +123,8 @@ class ChannelNoticeTest {
   @Test
   void oneExpiryEndsAllWaitsOfAFailedTaker() {
     createChannel(ChannelBuffer.Kind.FIXED, 8);
-    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
-    second.call(new Operation.AwaitNotice(channel, 1));
+    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel)));
+    second.call(new Operation.AwaitNotice(channel));
     first.connection.close();
     putValues("a");
     fixture.advanceTime(Duration.ofSeconds(1));
@@ -142,7 +144,7 @@ class ChannelNoticeTest {
   @Test
   void waitsOfAFailedTakerDoNotEnlargeASlidingBuffer() {
     createChannel(ChannelBuffer.Kind.SLIDING, 1);
-    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
+    IntStream.range(0, 100).forEach(index -> first.call(new Operation.AwaitNotice(channel)));
     first.connection.close();
     putValues("a", "b");
     fixture.advanceTime(Duration.ofSeconds(1));
@@ -153,7 +155,7 @@ class ChannelNoticeTest {
   @Test
   void unusedNoticeLeavesTheValueOfAnotherTakeInADroppingBuffer() {
     createChannel(ChannelBuffer.Kind.DROPPING, 1);
-    IntStream.range(0, 2).forEach(index -> first.call(new Operation.AwaitNotice(channel, 1)));
+    IntStream.range(0, 2).forEach(index -> first.call(new Operation.AwaitNotice(channel)));
     putValues("a", "b", "c");
     first.call(new Operation.ReduceNotices(channel, 1));
     first.demand(channel, 3);

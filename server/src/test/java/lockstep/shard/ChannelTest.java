@@ -312,8 +312,8 @@ class ChannelTest {
     producer.call(new Operation.CloseChannel(channel));
     worker.demand(channel, 1);
     otherWorker.demand(channel, 1);
-    assertThat(worker.call(new Operation.AwaitNotice(channel, 1))).isNull();
-    assertThat(otherWorker.call(new Operation.AwaitNotice(channel, 1))).isEqualTo(CLOSED);
+    assertThat(worker.call(new Operation.AwaitNotice(channel))).isNull();
+    assertThat(otherWorker.call(new Operation.AwaitNotice(channel))).isEqualTo(CLOSED);
     assertThat(worker.results.get(worker.lastSequence)).isEqualTo(CLOSED);
   }
 

@@ -117,7 +117,7 @@ class DelayedValueTest {
     producer.call(new Operation.CloseChannel(channel));
     fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(producer.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
-    long await = producer.send(new Operation.AwaitNotice(channel, 1));
+    long await = producer.send(new Operation.AwaitNotice(channel));
     fixture.advanceTime(Duration.ofSeconds(2));
     assertThat(producer.results.get(await)).isInstanceOf(Result.Notified.class);
     Result.Taken taken = (Result.Taken) producer.call(new Operation.Poll(channel));

@@ -113,14 +113,14 @@ class PutAdmissionTest {
   void noticeOfADueValueGivesNoRoom() {
     createChannel(Kind.UNBUFFERED, 0);
     createDueValue();
-    worker.call(new Operation.AwaitNotice(channel, 1));
+    worker.call(new Operation.AwaitNotice(channel));
     assertThat(producer.results.get(offerValue())).isEqualTo(WOULD_BLOCK);
   }
 
   @Test
   void offerSucceedsWhenAnAltsTakePollsItsValue() {
     createChannel(Kind.UNBUFFERED, 0);
-    worker.send(new Operation.AwaitNotice(channel, 1));
+    worker.send(new Operation.AwaitNotice(channel));
     long offer = offerValue();
     assertThat(producer.results.get(offerValue())).isEqualTo(WOULD_BLOCK);
     assertThat(worker.call(new Operation.Poll(channel))).isInstanceOf(Result.Taken.class);
@@ -130,7 +130,7 @@ class PutAdmissionTest {
   @Test
   void offerFailsIfTheAltsTakeHasLost() {
     createChannel(Kind.UNBUFFERED, 0);
-    worker.send(new Operation.AwaitNotice(channel, 1));
+    worker.send(new Operation.AwaitNotice(channel));
     long offer = offerValue();
     worker.call(new Operation.ReduceNotices(channel, Integer.MAX_VALUE));
     assertThat(producer.results.get(offer)).isEqualTo(WOULD_BLOCK);
@@ -140,7 +140,7 @@ class PutAdmissionTest {
   @Test
   void offerFailsIfTheClientOfTheAltsTakeIsDead() {
     createChannel(Kind.UNBUFFERED, 0);
-    worker.send(new Operation.AwaitNotice(channel, 1));
+    worker.send(new Operation.AwaitNotice(channel));
     worker.connection.close();
     long offer = offerValue();
     fixture.advanceTime(Duration.ofSeconds(1));
@@ -151,7 +151,7 @@ class PutAdmissionTest {
   @CsvSource({"DROPPING,c", "SLIDING,d"})
   void bufferKeepsOneMoreValueForEachWaitingAltsTake(Kind kind, String lastValue) {
     createChannel(kind, 1);
-    IntStream.range(0, 3).forEach(index -> worker.send(new Operation.AwaitNotice(channel, 1)));
+    IntStream.range(0, 3).forEach(index -> worker.send(new Operation.AwaitNotice(channel)));
     List.of("a", "b", "c", "d").forEach(value -> producer.put(channel, value));
     fixture.checkReplicas();
     for (String expected : List.of("a", "b")) {

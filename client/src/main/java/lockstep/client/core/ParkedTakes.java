@@ -86,8 +86,7 @@ final class ParkedTakes {
     while (requests.size() < Math.min(clauses.size(), MAX_REQUEST_COUNT)) {
       NoticeRequest notice = new NoticeRequest(clauses.last().number);
       requests.add(notice);
-      notice.request =
-          takers.channels.submitInternal(new Operation.AwaitNotice(channel, 1), notice);
+      notice.request = takers.channels.submitInternal(new Operation.AwaitNotice(channel), notice);
     }
     minUnusedCount = Math.min(minUnusedCount, countUnusedRequests());
     if (!isSweepScheduled && (clauses.isEmpty() || countUnusedRequests() > 0)) {

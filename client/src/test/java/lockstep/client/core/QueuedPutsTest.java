@@ -66,8 +66,8 @@ class QueuedPutsTest {
   void waitOfAnAltsPassesQueuedPutsAndBlocksNoPut() {
     queueOnePut();
     ObjectName other = ObjectName.of("other");
-    assertThat(submitOperation(new Operation.AwaitNotice(CHANNEL, 1))).hasSize(1);
-    assertThat(submitOperation(new Operation.AwaitNotice(other, 1))).hasSize(1);
+    assertThat(submitOperation(new Operation.AwaitNotice(CHANNEL))).hasSize(1);
+    assertThat(submitOperation(new Operation.AwaitNotice(other))).hasSize(1);
     assertThat(submitOperation(new Operation.Put(other, new byte[1]))).hasSize(1);
   }
 

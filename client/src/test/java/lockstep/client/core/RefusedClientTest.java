@@ -45,7 +45,7 @@ class RefusedClientTest {
     leader.acceptAttach();
     refuseClient(2);
     client.submit(PUT, null, NO_TIMEOUT, handler);
-    client.submit(new Operation.AwaitNotice(NAME, 1), null, NO_TIMEOUT, handler);
+    client.submit(new Operation.AwaitNotice(NAME), null, NO_TIMEOUT, handler);
     client.reserve(NAME, true, NO_TIMEOUT, handler);
     client.watch(NAME, NO_TIMEOUT, handler);
     client.read(NAME, NO_TIMEOUT, handler);

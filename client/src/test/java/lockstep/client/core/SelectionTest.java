@@ -33,10 +33,10 @@ class SelectionTest {
   private static final DeliveredValue VALUE =
       new DeliveredValue(new DeliveryId(EVENTS, 1, 1), 1, 1, new byte[0]);
   private static final Operation POLL = new Operation.Poll(EVENTS);
-  private static final Operation AWAIT_NOTICE = new Operation.AwaitNotice(EVENTS, 1);
+  private static final Operation AWAIT_NOTICE = new Operation.AwaitNotice(EVENTS);
   private static final Operation RELEASE_NOTICE = new Operation.ReduceNotices(EVENTS, 1);
   private static final Result EMPTY = new Result.WouldBlock();
-  private static final Result NOTICE = new Result.Notified(1, false);
+  private static final Result NOTICE = new Result.Notified(false);
 
   private final ScriptedCluster cluster = ScriptedCluster.connect(1);
   private final ClientCore client = cluster.client;
@@ -202,7 +202,7 @@ class SelectionTest {
     expectRequest(RELEASE_NOTICE);
     leader.reply(notice + 2, EMPTY);
     assertThat(leader.drainOperations())
-        .containsExactlyInAnyOrder(AWAIT_NOTICE, new Operation.AwaitNotice(JOBS, 1));
+        .containsExactlyInAnyOrder(AWAIT_NOTICE, new Operation.AwaitNotice(JOBS));
   }
 
   @Test

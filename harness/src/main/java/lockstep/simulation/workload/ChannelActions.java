@@ -62,21 +62,25 @@ final class ChannelActions {
 
   /** Asks for several notices at once, and then uses them or passes them on. */
   void awaitValue(Channel channel) {
-    long id = context.history.takeId();
     int takeCount = 1 + scheduler.getRandom().nextInt(3);
+    for (int count = 0; count < takeCount; count++) {
+      awaitNotice(channel);
+    }
+  }
+
+  private void awaitNotice(Channel channel) {
+    long id = context.history.takeId();
     int shard = channel.name().getShard(context.core.getShardCount());
     int expiryCount = expiries.getExpiryCount(shard);
     context.submitOperation(
         id,
         List.of(),
-        new Operation.AwaitNotice(channel.name(), takeCount),
+        new Operation.AwaitNotice(channel.name()),
         null,
         scheduler.drawLogUniform(MILLISECOND, SECOND),
         result -> {
-          if (result instanceof Result.Notified notified
-              && notified.noticeCount() >= 1
-              && notified.noticeCount() <= takeCount) {
-            endNotices(channel, notified.noticeCount());
+          if (result instanceof Result.Notified) {
+            endNotice(channel);
           } else if (!(result instanceof Result.Closed
                   || result instanceof Result.NotApplied
                   || (result instanceof Result.WouldBlock
@@ -88,25 +92,20 @@ final class ChannelActions {
         });
   }
 
-  private void endNotices(Channel channel, int noticeCount) {
-    if (context.isClosing) {
-      return;
-    }
-    int pollCount = context.isFinishing ? 0 : scheduler.getRandom().nextInt(noticeCount + 1);
-    for (int count = 0; count < pollCount; count++) {
+  private void endNotice(Channel channel) {
+    if (context.isClosing || context.isFinishing || scheduler.getRandom().nextBoolean()) {
+      releaseNotice(channel);
+    } else {
       // A poll that the shard has not applied leaves its notice.
-      startPoll(channel, () -> releaseNotices(channel, 1));
-    }
-    if (pollCount < noticeCount) {
-      releaseNotices(channel, noticeCount - pollCount);
+      startPoll(channel, () -> releaseNotice(channel));
     }
   }
 
-  private void releaseNotices(Channel channel, int noticeCount) {
+  private void releaseNotice(Channel channel) {
     if (!context.isClosing) {
       submitWithoutEffects(
           channel,
-          new Operation.ReduceNotices(channel.name(), noticeCount),
+          new Operation.ReduceNotices(channel.name(), 1),
           List.of(new Result.Done()),
           ClientCore.NO_TIMEOUT);
     }
