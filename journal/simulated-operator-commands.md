@@ -40,3 +40,6 @@ With a command in every seed, about 2,300 seeds gave six failures.
 | 1 | A leader lost its disk and booted twice. Its route still named a live node, so `force` took the shard for reachable | Reachability now compares the incarnation |
 | 1 | The cleanup of an interrupted restore ran before the write that created its file | Fixed |
 | 1 | After a lossy `force`, a client had been told of an ack that its channel's shard never received. The value stayed held | Stated in the manual. Revoking every delivery of a dropped claim would also revoke them after a `force` that loses nothing |
+
+One of some 3,000 later seeds stays a known issue. A returning voter saved and deleted its replica, while the third server was down and the leader could not commit its removal.
+`RecoveryGate` takes a deleted replica for proof of a later membership, so the third server waited for it. Telling the two kinds of deletion apart changes a safety rule, and a second `force` ends the wait.
