@@ -23,7 +23,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
 | Limits | [A full disk or heap](resource-exhaustion.md), [the memory budget](memory-budget.md), [overload](overload.md) |
 | Monitoring | [The status page](status-page.md) |
-| Tests and benchmarks | [The simulator](simulator.md), [an operator's commands in it](simulated-operator-commands.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [the baseline](baseline.md), [build time](build-time.md) |
+| Tests and benchmarks | [The simulator](simulator.md), [an operator's commands in it](simulated-operator-commands.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [tests of costs and races](cost-and-race-tests.md), [the baseline](baseline.md), [build time](build-time.md) |
 
 ## Measurements and reviews
 
@@ -41,7 +41,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | [Timestamp order](transaction-ordering.md), and then [locks](hot-keys.md) | [Sequencing](sequencing.md) |
 | [The first design of `alts!`](alts.md) | [Takes end with an answer](takes-end-with-an-answer.md) |
 | [Pacing each loop](wake-ups.md), and [merging frames on a slow network](slow-networks.md) | [Gateways and cycles](data-path.md) |
-| [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1 | [Performance](../docs/performance.md) |
+| [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1, and [the figures of 0.3](figures-0.3.md) | [Performance](../docs/performance.md) |
 
 ## Single bugs
 
