@@ -56,6 +56,7 @@ public final class SimulatedDisk {
   private long nextIdentity = 1;
   private long logSyncCount;
   private long extraDelay;
+  private long stallEndTime;
   private boolean isFull;
   private int syncsUntilFailure;
 
@@ -95,7 +96,16 @@ public final class SimulatedDisk {
 
   /** Returns how long the next storage task waits for the device. */
   public long drawLatency() {
-    return scheduler.getRandom().nextLong(maxSyncLatency + extraDelay);
+    long latency = scheduler.getRandom().nextLong(maxSyncLatency + extraDelay);
+    if (latency > maxSyncLatency) {
+      stallEndTime = Math.max(stallEndTime, scheduler.getTime() + latency);
+    }
+    return latency;
+  }
+
+  /** Returns whether a task still waits because of {@link #setExtraDelay}, which may have ended. */
+  public boolean isStalled() {
+    return scheduler.getTime() < stallEndTime;
   }
 
   public void setExtraDelay(long nanos) {

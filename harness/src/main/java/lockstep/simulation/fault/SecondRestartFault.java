@@ -21,7 +21,13 @@ final class SecondRestartFault {
   static void runOutage(FaultContext context) {
     context.endAllFaults();
     context.cluster.waitForStatus(
-        "every server has a restart proof", round -> round.isHealthy() && round.areNodesVerified());
+        "every server has a restart proof, and no disk is stalled",
+        round ->
+            round.isHealthy()
+                && round.areNodesVerified()
+                // A server with a stalled disk cannot be the holder of a stop token.
+                && context.cluster.getServers().stream()
+                    .noneMatch(server -> server.getDisk().isStalled()));
     Scheduler scheduler = context.scheduler;
     ClusterProfile profile = context.cluster.getProfile();
     long timeout = profile.scaleDuration(PROBE_TIMEOUT);
