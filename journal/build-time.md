@@ -25,6 +25,7 @@ Maven 3 starts a module only after the tests of its dependencies, so the modules
 |---|---|---|---|
 | 10 test JVMs, and the scenarios in 7 classes | 40 to 90 | 12:43 | 186 minutes, and 6 for the lint |
 | Also the planted bugs first, and their long searches on 24 threads | 70 to 160 | 15:11 | 175 minutes |
+| The same at d1720e89 | No other build | 9:10 | Not measured |
 
-In the first run, the last 3 minutes were the planted bugs alone, one of which needed 1,587 seeds on 4 threads. Neither run had an idle machine, and the second was of later code.
+In the first run, the last 3 minutes were the planted bugs alone, one of which needed 1,587 seeds on 4 threads. Each run was of later code than the one before.
 The new order of the classes exposed a test that replaced the client's transaction runner for the rest of its JVM.
