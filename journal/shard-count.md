@@ -1,5 +1,7 @@
 # The default shard count
 
+The default was 64 until 0.3.0, and is now [16](#sixteen-shards).
+
 ## Problem
 
 The shard count is fixed when a cluster is created. Fewer shards make larger log entries and fewer Raft messages.
@@ -43,3 +45,8 @@ Dispatch with 256 shards is undecided. Both runs had a backlog, but so did every
 
 Not measured: a third dispatch round with 16 and 256 shards, the highest dispatch rate, more than three servers, and
 failover time.
+
+## Sixteen shards
+
+Messages between shards are batched per pair of shards. With 64 shards there are 4,032 pairs, and a cycle of a few hundred tasks gives a pair less than one message.
+With 16 there are 240. Five servers can still grow to 15 with a leader on each.

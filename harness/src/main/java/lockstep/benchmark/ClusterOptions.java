@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import lockstep.admin.client.ClusterLayout;
 import lockstep.benchmark.delay.DelayProxyProcess;
 import lockstep.benchmark.workload.ClusterAccess;
 import lockstep.local.LocalCluster;
@@ -45,8 +46,11 @@ final class ClusterOptions {
   @Option(names = "--nodes", paramLabel = "N", description = "Servers to start (default 3).")
   int nodeCount = 3;
 
-  @Option(names = "--shards", paramLabel = "N", description = "Shards to create (default 64).")
-  int shardCount = 64;
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Shards to create (default " + ClusterLayout.DEFAULT_SHARD_COUNT + ").")
+  int shardCount = ClusterLayout.DEFAULT_SHARD_COUNT;
 
   @Option(
       names = "--base-port",

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer replicaCount) {
   public static final ClusterLayout DEFAULTS = new ClusterLayout(null, null);
-  public static final int DEFAULT_SHARD_COUNT = 64;
+  public static final int DEFAULT_SHARD_COUNT = 16;
   public static final int DEFAULT_REPLICA_COUNT = 3;
 
   private static final int MAX_REPLICA_COUNT = 7;
