@@ -69,7 +69,7 @@ final class InputSplitter {
       int length = envelopes.getOffset() - startOffset;
       if (kind.recipient == MessageKind.Recipient.SHARD_LOOP) {
         Input input = inputs.get(getLoopIndex.applyAsInt(address));
-        if (kind != MessageKind.REPLICA_MESSAGE
+        if ((kind != MessageKind.REPLICA_MESSAGE && kind != MessageKind.LINK_MESSAGES)
             || input.port.input.getQueuedBytes() < QueueLimits.MAX_LOOP_INPUT_BYTES) {
           input.selectSource(sourceNodeId).writeRaw(buffer, startOffset, length);
         }

@@ -7,8 +7,11 @@ import lockstep.wire.MalformedDataException;
  * and the address say which thread decodes the body; the others only copy it.
  */
 public enum MessageKind {
-  /** From one replica or leader to another. The address is the shard. It may be lost. */
+  /** From one replica to another. The address is the shard. It may be lost. */
   REPLICA_MESSAGE(Recipient.SHARD_LOOP),
+
+  /** From the leaders of one loop to that of the shard in the address. It may be lost. */
+  LINK_MESSAGES(Recipient.SHARD_LOOP),
 
   /** From a client, through its gateway. The address is the shard. */
   CLIENT_MESSAGE(Recipient.SHARD_LOOP),

@@ -32,9 +32,11 @@ import lockstep.replica.wal.WalRecord;
 import lockstep.replica.wal.WalRecord.Tombstone;
 import lockstep.replica.wal.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.SnapshotStore;
+import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,6 +158,18 @@ public final class ShardHost {
     return leadership == null || leadership.step(client, message);
   }
 
+  /** Handles the body of an envelope of {@code LinkBatches}, or drops it if no replica leads. */
+  void stepLinkMessages(WireReader body) {
+    Leadership leadership = getLeadership();
+    while (leadership != null && body.hasRemaining()) {
+      context.getMeter().startWork(shard);
+      leadership.step(body.readVarInt(), LinkMessage.CODEC.read(body));
+      if (body.hasRemaining()) {
+        context.readClock();
+      }
+    }
+  }
+
   public void step(int sourceNodeId, ReplicaMessage message) {
     if (message instanceof ReplicaMessage.LogQuery) {
       if (!isReplacingReplica) {
@@ -169,11 +183,7 @@ public final class ShardHost {
       if (raft.targetReplicaId() == replica.getReplicaId()) {
         replica.step(sourceNodeId, raft);
       }
-    } else if (message instanceof ReplicaMessage.Link link) {
-      Leadership leadership = replica.getLeadership();
-      if (leadership != null) {
-        leadership.step(link.sourceShard(), link.message());
-      }
+
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {

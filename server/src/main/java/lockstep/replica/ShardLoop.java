@@ -81,7 +81,10 @@ public final class ShardLoop
     if (services.lifecycle().isStopped()) {
       return;
     }
-    if (kind != MessageKind.REPLICA_MESSAGE) {
+    if (kind == MessageKind.LINK_MESSAGES) {
+      hostsByShard.get(address).stepLinkMessages(body);
+      return;
+    } else if (kind != MessageKind.REPLICA_MESSAGE) {
       clients.handleMessage(sourceNodeId, kind, address, body);
       return;
     }

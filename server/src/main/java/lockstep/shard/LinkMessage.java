@@ -15,6 +15,7 @@ import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.ordering.Affinity;
 import lockstep.shard.ordering.BusyKey;
+import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * exactly once; the others are idempotent, and a timer repeats them.
  */
 public sealed interface LinkMessage {
+  Codec<LinkMessage> CODEC = Codec.of(LinkMessage.class);
+
   /** A message that also acknowledges the first {@code receivedCount} commands of the link. */
   sealed interface Acknowledgement extends LinkMessage {
     long receivedCount();

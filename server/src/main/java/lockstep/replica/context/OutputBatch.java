@@ -32,6 +32,7 @@ public final class OutputBatch {
   private final LoopPort port;
   private final WriteAheadLog wal;
   private final WriteAdmission admission;
+  private final LinkBatches linkBatches;
   private final ActivityCounters activity = new ActivityCounters();
   private final WireWriter buffer = new WireWriter();
   private final long[] lastPositions;
@@ -53,6 +54,7 @@ public final class OutputBatch {
     wal = services.wal();
     admission = services.admission();
     int shardCount = services.directory().getDescriptor().shardCount();
+    linkBatches = new LinkBatches(port, services.routes(), shardCount);
     lastPositions = new long[shardCount];
     isUnsynced = new boolean[shardCount];
     isUnflushed = new boolean[shardCount];
@@ -60,6 +62,10 @@ public final class OutputBatch {
 
   public ActivityCounters getActivity() {
     return activity;
+  }
+
+  public LinkBatches getLinkBatches() {
+    return linkBatches;
   }
 
   /** Returns the WAL position of {@code record}. */
@@ -130,6 +136,7 @@ public final class OutputBatch {
       driver.flushShard(shard);
     }
     unflushedShards.clear();
+    linkBatches.sendBatches();
     boolean wasSyncNeeded = isSyncNeeded;
     isSyncNeeded = false;
     return wasSyncNeeded;

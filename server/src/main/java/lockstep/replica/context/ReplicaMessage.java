@@ -4,7 +4,6 @@ import lockstep.cluster.Lineage;
 import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftMessage;
-import lockstep.shard.LinkMessage;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +23,6 @@ public sealed interface ReplicaMessage {
   record Raft(
       int shard, long sourceReplicaId, long targetReplicaId, long historyId, RaftMessage message)
       implements ReplicaMessage {}
-
-  /** Dropped unless the node leads the shard. */
-  @Tag(1)
-  record Link(int shard, int sourceShard, LinkMessage message) implements ReplicaMessage {}
 
   /** Asks for the published snapshot from {@code offset} on; 0 starts a transfer. */
   @Tag(2)

@@ -25,7 +25,6 @@ import lockstep.raft.LeaderRole;
 import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
 import lockstep.replica.context.ReplicaContext;
-import lockstep.replica.context.ReplicaMessage;
 import lockstep.replica.state.ReplicaState;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.ClientEndpoint;
@@ -357,7 +356,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToShard(int targetShard, LinkMessage message) {
-    outputs.addLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
+    outputs.addLinkMessage(targetShard, message);
   }
 
   @Override
@@ -367,7 +366,7 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToShardImmediately(int targetShard, LinkMessage message) {
-    outputs.sendLinkMessage(new ReplicaMessage.Link(targetShard, shard, message));
+    context.getBatch().getLinkBatches().addMessage(shard, targetShard, message);
   }
 
   @Override

@@ -3,10 +3,12 @@ package lockstep.replica.leader;
 import java.util.ArrayDeque;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.ServerMessage;
+import lockstep.replica.context.LinkBatches;
 import lockstep.replica.context.OutputBatch;
 import lockstep.replica.context.ReplicaContext;
-import lockstep.replica.context.ReplicaMessage;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LinkMessage;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +20,7 @@ final class OutputQueue {
   /** Size from which a value counts against its client while it is held. */
   private static final int MIN_COUNTED_VALUE_BYTES = 1024;
 
-  /**
-   * A message for {@code client} or, if that is null, for another shard or a {@link Completion}.
-   */
+  /** A message for {@code client} or, if that is null, a {@link Completion}. */
   private record Output(@Nullable ClientEndpoint client, Object message, int countedBytes) {
     void endHold() {
       if (client != null && countedBytes > 0) {
@@ -29,14 +29,24 @@ final class OutputQueue {
     }
   }
 
-  /** Guards the next {@code outputCount} outputs. */
-  private record Barrier(long index, long readRound, int outputCount, long bytes, long sealNanos) {}
+  /** Guards the next {@code outputCount} outputs, and the encoded {@code linkMessages}. */
+  private record Barrier(
+      long index,
+      long readRound,
+      int outputCount,
+      byte[] linkMessages,
+      long bytes,
+      long sealNanos) {}
 
   private final int shard;
   private final ReplicaContext context;
   private final OutputBatch batch;
   private final ArrayDeque<Output> outputs = new ArrayDeque<>();
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+
+  /** Encoded at once, while their objects are in the CPU cache. */
+  private final WireWriter unsealedLinkMessages = new WireWriter();
+
   private int unsealedCount;
   private long unsealedBytes;
   private long heldBytes;
@@ -62,26 +72,33 @@ final class OutputQueue {
     add(new Output(client, message, countedBytes), OUTPUT_OVERHEAD_BYTES + copiedBytes);
   }
 
-  void addLinkMessage(ReplicaMessage.Link message) {
-    add(new Output(null, message, 0), OUTPUT_OVERHEAD_BYTES);
+  void addLinkMessage(int targetShard, LinkMessage message) {
+    int startOffset = unsealedLinkMessages.size();
+    LinkBatches.encodeMessage(unsealedLinkMessages, targetShard, message);
+    countOutput(unsealedLinkMessages.size() - startOffset);
   }
 
   void addCompletion(Completion completion) {
     add(new Output(null, completion, 0), OUTPUT_OVERHEAD_BYTES);
   }
 
-  /** Only outputs request a flush. An entry without any stays open until the next tick at most. */
   private void add(Output output, long bytes) {
-    if (unsealedCount++ == 0) {
+    outputs.add(output);
+    unsealedCount++;
+    countOutput(bytes);
+  }
+
+  /** Only outputs request a flush. An entry without any stays open until the next tick at most. */
+  private void countOutput(long bytes) {
+    if (unsealedBytes == 0) {
       batch.requestFlush(shard);
     }
-    outputs.add(output);
     unsealedBytes += bytes;
     heldBytes += bytes;
   }
 
   boolean hasUnsealedOutputs() {
-    return unsealedCount > 0;
+    return unsealedBytes > 0;
   }
 
   /** Returns the size of the held outputs and of the uncommitted entries that they wait for. */
@@ -95,7 +112,13 @@ final class OutputQueue {
     sealedIndex = index;
     barriers.add(
         new Barrier(
-            index, readRound, unsealedCount, unsealedBytes + entryBytes, context.nanoTime()));
+            index,
+            readRound,
+            unsealedCount,
+            unsealedLinkMessages.toByteArray(),
+            unsealedBytes + entryBytes,
+            context.nanoTime()));
+    unsealedLinkMessages.clear();
     heldBytes += entryBytes;
     unsealedCount = 0;
     unsealedBytes = 0;
@@ -109,6 +132,7 @@ final class OutputQueue {
       barriers.remove();
       batch.getActivity().getCommitLatencies().record(context.nanoTime() - barrier.sealNanos());
       heldBytes -= barrier.bytes();
+      batch.getLinkBatches().addMessages(shard, barrier.linkMessages());
       for (int count = 0; count < barrier.outputCount(); count++) {
         deliver(outputs.remove());
       }
@@ -130,18 +154,8 @@ final class OutputQueue {
     if (output.client() != null) {
       batch.addReply(shard, output.client(), (ServerMessage) output.message());
       output.endHold();
-    } else if (output.message() instanceof Completion completion) {
-      completion.run();
     } else {
-      sendLinkMessage((ReplicaMessage.Link) output.message());
-    }
-  }
-
-  /** Sends {@code link} without holding it. */
-  void sendLinkMessage(ReplicaMessage.Link link) {
-    Integer targetNodeId = context.getServices().routes().getRoute(link.shard()).leader();
-    if (targetNodeId != null) {
-      batch.addMessage(targetNodeId, link);
+      ((Completion) output.message()).run();
     }
   }
 }
