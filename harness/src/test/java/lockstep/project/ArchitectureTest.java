@@ -67,7 +67,7 @@ class ArchitectureTest {
   /** Each uses only those after it. A dot stands for the classes of the parent package. */
   private static final List<String> SHARD_LAYERS =
       splitNames(
-          "machine legacy leader . inspection state ordering transaction link channel object expiry session snapshot collection");
+          "machine legacy leader . inspection state routing ordering transaction link channel object expiry session snapshot collection");
 
   private static final List<String> LEADER_LAYERS =
       splitNames(

@@ -91,6 +91,17 @@ public sealed interface LinkMessage {
   record Refused(long attemptId) implements LinkMessage {}
 
   /**
+   * Object {@code key} is not where the receiver has looked for it, and it should ask {@code
+   * owner}. It is a hint, and waits for no commit.
+   *
+   * @param attemptId the receiver's attempt that must abort, or {@link #NO_ATTEMPT}
+   */
+  @Tag(190)
+  record Moved(long attemptId, ObjectName key, int owner) implements LinkMessage {
+    public static final long NO_ATTEMPT = 0;
+  }
+
+  /**
    * Asks the receiver to coordinate a transaction. It waits for no commit.
    *
    * @param forwardNumber tells this copy from the request's earlier ones
@@ -231,6 +242,8 @@ public sealed interface LinkMessage {
     /** The objects of the footprint, whether used or not, exceed the limit in bytes. */
     TOO_MANY_BYTES,
     /** The call uses a delivery that the origin has dropped from the footprint. */
-    MISSING_DELIVERY
+    MISSING_DELIVERY,
+    /** A key has another owner than the attempt has asked. */
+    MOVED
   }
 }

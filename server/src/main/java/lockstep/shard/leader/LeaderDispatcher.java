@@ -240,11 +240,14 @@ public final class LeaderDispatcher implements ShardLeader {
       origin.resumeDispatch();
     } else if (message instanceof LinkMessage.Refused refused) {
       coordinator.handleRefused(refused.attemptId());
+    } else if (message instanceof LinkMessage.Moved moved) {
+      coordinator.handleMoved(moved.attemptId(), moved.key(), moved.owner());
     } else if (message instanceof LinkMessage.Declined declined) {
       origin.handleDeclined(source, declined);
     } else if (message instanceof LinkMessage.QueryPuts query) {
       participant.handlePutQuery(source, query);
     } else if (message instanceof LinkMessage.Probe probe) {
+      selector.reportMovedKeys(source, probe.footprint().keys());
       probeResponder.handleProbe(source, probe);
     } else if (message instanceof LinkMessage.EndTurn end) {
       probeResponder.handleEndTurn(source, end);

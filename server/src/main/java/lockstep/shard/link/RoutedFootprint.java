@@ -3,6 +3,7 @@ package lockstep.shard.link;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
@@ -14,11 +15,17 @@ public final class RoutedFootprint {
   private Footprint[] parts = new Footprint[4];
   private int partCount;
 
+  /** Routes each name to its home. */
   public RoutedFootprint(Footprint names, ShardMap shardMap) {
+    this(names, shardMap, shardMap::getOwner);
+  }
+
+  /** Routes objects by {@code keyOwners}, and channels and deliveries to their homes. */
+  public RoutedFootprint(Footprint names, ShardMap shardMap, ToIntFunction<ObjectName> keyOwners) {
     this.names = names;
     for (int index = 0; index < names.keys().size(); index++) {
       ObjectName key = names.keys().get(index);
-      getOrAddPart(shardMap.getOwner(key)).keys().add(key);
+      getOrAddPart(keyOwners.applyAsInt(key)).keys().add(key);
     }
     for (int index = 0; index < names.deliveries().size(); index++) {
       DeliveryId delivery = names.deliveries().get(index);

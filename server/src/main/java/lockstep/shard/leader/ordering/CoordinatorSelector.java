@@ -66,16 +66,31 @@ public final class CoordinatorSelector {
     List<ObjectName> names =
         footprint.keys().isEmpty() ? footprint.putChannels() : footprint.keys();
     for (int index = 0; index < names.size(); index++) {
-      if (term.isLocal(names.get(index))) {
+      if (findOwner(footprint, names.get(index)) == term.shard) {
         return term.shard;
       }
     }
     if (!names.isEmpty()) {
-      return term.shardMap.getOwner(names.get(0));
+      return findOwner(footprint, names.get(0));
     }
     return footprint.deliveries().isEmpty()
         ? term.shard
         : term.shardMap.getOwner(footprint.deliveries().get(0).channel());
+  }
+
+  private int findOwner(Footprint footprint, ObjectName name) {
+    return footprint.keys().isEmpty() ? term.shardMap.getOwner(name) : term.findOwner(name);
+  }
+
+  /** Tells {@code source} the owners of those {@code keys} that it wrongly expects here. */
+  public void reportMovedKeys(int source, List<ObjectName> keys) {
+    for (ObjectName key : keys) {
+      int owner = term.findRecordedOwner(key);
+      if (owner >= 0 && owner != term.shard) {
+        term.context.sendToShardImmediately(
+            source, new LinkMessage.Moved(LinkMessage.Moved.NO_ATTEMPT, key, owner));
+      }
+    }
   }
 
   /** Counts an attempt on {@code keys} of this shard. */

@@ -2,6 +2,7 @@ package lockstep.shard.leader.term;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
@@ -13,6 +14,8 @@ import lockstep.shard.ReceiptStatus;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
+import lockstep.shard.routing.BusyKey;
+import lockstep.shard.routing.KeyTable;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
@@ -37,11 +40,13 @@ public final class Term {
   public final LeaderContext context;
   public final LeaderMemory memory;
   public final Timeouts timeouts;
+  public final KeyTable keyTable = new KeyTable();
 
   /** They run at the start of a tick, and end with the term. */
   public final TimerQueue timers;
 
   private final ShardState state;
+  private final ToIntFunction<ObjectName> ownerFinder = this::findOwner;
   private final WireWriter entry = new WireWriter();
   private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -60,13 +65,41 @@ public final class Term {
         new LeaderMemory(context.getMemory(), shard, state.sessions, state.watches, state.objects);
   }
 
-  /** Returns whether this shard owns {@code name}. */
+  /** Returns whether this shard is the home of {@code name}. */
   public boolean isLocal(ObjectName name) {
     return shardMap.getOwner(name) == shard;
   }
 
+  /**
+   * Returns the owner of object {@code key} by this shard's replicated state: this shard, the pool
+   * if this is the home, or else the home. It is negative if no shard may serve the key now.
+   */
+  public int findRecordedOwner(ObjectName key) {
+    return shardMap.getOwner(key);
+  }
+
+  public boolean ownsKey(ObjectName key) {
+    return findRecordedOwner(key) == shard;
+  }
+
+  /**
+   * Returns the shard to ask for object {@code key}. Another shard may answer with {@code Moved}.
+   * It is this shard only if that owns the key, or is its home and knows no owner.
+   */
+  public int findOwner(ObjectName key) {
+    int home = shardMap.getOwner(key);
+    int recorded = findRecordedOwner(key);
+    if (recorded < 0) {
+      return home;
+    } else if (recorded == shard || home == shard) {
+      return recorded;
+    }
+    BusyKey announced = keyTable.findObject(key);
+    return announced == null || announced.shard() == shard ? home : announced.shard();
+  }
+
   public RoutedFootprint routeFootprint(Footprint footprint) {
-    return new RoutedFootprint(footprint, shardMap);
+    return new RoutedFootprint(footprint, shardMap, ownerFinder);
   }
 
   /** Returns whether any shard is unreachable. No key is stuck otherwise. */

@@ -165,6 +165,20 @@ public final class CoordinatorLeader {
     }
   }
 
+  /** Records that {@code owner} has {@code key}, and aborts the attempt that asked another. */
+  public void handleMoved(long attemptId, ObjectName key, int owner) {
+    term.keyTable.recordOwner(key, owner, term.shardMap.getOwner(key), term.context.nanoTime());
+    Attempt attempt = sequencer.findAttempt(attemptId);
+    if (attempt == null) {
+      return;
+    } else if (attempt.localRequest == null) {
+      term.context.sendToShardImmediately(
+          attempt.job.request().origin(),
+          new LinkMessage.Moved(LinkMessage.Moved.NO_ATTEMPT, key, owner));
+    }
+    abortAttempt(attempt, AbortReason.MOVED, null, null);
+  }
+
   /** Runs the call of {@code attempt} if it has all its keys. A slow call needs {@code hasTurn}. */
   void advanceAttempt(Attempt attempt, boolean hasTurn) {
     if (!attempt.isQueued()

@@ -52,6 +52,12 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
   /** How many ordered calls return to their key's queue together, to share one turn there. */
   private static final int RESUMED_BATCH_SIZE = 256;
 
+  /** Reroutings after which the key must be in transit, so that the transaction parks. */
+  private static final int MAX_IMMEDIATE_MOVES = 2;
+
+  /** Reroutings after which the transit has stalled, so that probes wait for their timer. */
+  private static final int MAX_UNPACED_MOVES = 8;
+
   private static final int FORWARDS_PER_HINT = 16;
 
   public final TransactionWindow window;
@@ -247,7 +253,10 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
         transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_AFFINITY
             ? null
             : selector.findMatch(footprint.getNames());
-    int shard = selector.selectCoordinator(transaction.footprint, match);
+    int shard =
+        transaction.operation.isOrdered()
+            ? term.shard
+            : selector.selectCoordinator(transaction.footprint, match);
     LinkMessage.Forward job = transaction.createJob(footprint.getNames());
     if (shard == term.shard) {
       waitQueue.changeState(
@@ -331,12 +340,28 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     transaction.recordRuns(cause);
     if (cause.reason() == LinkMessage.AbortReason.BLOCKED) {
       parkTransaction(transaction, cause.fullChannel());
+    } else if (cause.reason() == LinkMessage.AbortReason.MOVED) {
+      rerouteTransaction(transaction);
     } else if (cause.reason() == LinkMessage.AbortReason.TOO_MANY_BYTES
         && !transaction.dropUnneededNames()) {
       term.rejectRequest(transaction.request, Failures.createReadLimitFailure());
     } else {
       transaction.isRetry = true;
       dispatchTransaction(transaction);
+    }
+  }
+
+  /** Probes take about as long as a move, so they pace the search for a key in transit. */
+  private void rerouteTransaction(RunningTransaction transaction) {
+    if (++transaction.moveCount <= MAX_IMMEDIATE_MOVES) {
+      dispatchTransaction(transaction);
+      return;
+    }
+    transaction.fullChannel = null;
+    setCharged(transaction, false);
+    parked.parkTransaction(transaction);
+    if (transaction.moveCount <= MAX_UNPACED_MOVES) {
+      parked.sendProbes(transaction);
     }
   }
 

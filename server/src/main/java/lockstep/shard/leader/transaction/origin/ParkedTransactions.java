@@ -170,7 +170,12 @@ final class ParkedTransactions {
             : transaction.turnChannels.stream()
                 .filter(transaction.listNeededChannels()::contains)
                 .toList();
-    IntSet shards = new IntArraySet(getState(transaction).unansweredShards);
+    // A shard from which the keys have moved since the parking may never answer.
+    IntSet unanswered = getState(transaction).unansweredShards;
+    if (unanswered.removeIf(shard -> shard != term.shard && footprint.findPart(shard).isEmpty())) {
+      unanswered.add(term.shard);
+    }
+    IntSet shards = new IntArraySet(unanswered);
     turnChannels.forEach(channel -> shards.add(term.shardMap.getOwner(channel)));
     for (int shard : shards.toIntArray()) {
       LinkMessage.Probe probe =

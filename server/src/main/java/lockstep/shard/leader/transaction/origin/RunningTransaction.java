@@ -61,6 +61,9 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   /** How often it has parked for another reason than a full channel. */
   int parkCount;
 
+  /** How often an attempt has asked a shard for a key that had moved. */
+  int moveCount;
+
   /** The channel that this transaction last waited for room in. */
   @Nullable ObjectName fullChannel;
 
