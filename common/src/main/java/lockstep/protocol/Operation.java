@@ -259,8 +259,30 @@ public sealed interface Operation {
   record AddDemand(ObjectName channel, long takerEpoch, int count) implements ChannelOperation {}
 
   /**
-   * Sets the session's demand to 0. Result: {@link Result.Done}, which the client receives after
-   * every delivery that the demand caused.
+   * Keeps up to {@code size} deliveries of a window held: the end of one, in any way, is demand for
+   * the next. A copy of a promised value lowers the size by 1 instead. The window takes turns like
+   * a taker of its own, and ends with {@code takerEpoch}. Results as for {@link AddDemand}; with
+   * the size 0, the client receives it after every delivery of the window.
+   *
+   * @param windowId positive, and chosen by the client
+   */
+  @Tag(29)
+  record SetWindow(ObjectName channel, long takerEpoch, int windowId, int size)
+      implements ChannelOperation {
+    /** The window id of a delivery for {@link AddDemand}. */
+    public static final int NO_WINDOW = 0;
+
+    public SetWindow {
+      if (windowId <= NO_WINDOW || size < 0) {
+        throw new IllegalArgumentException(
+            "expected windowId > 0 and size >= 0, not " + windowId + " and " + size);
+      }
+    }
+  }
+
+  /**
+   * Sets the demand of the session's takes to 0. Result: {@link Result.Done}, which the client
+   * receives after every delivery that the demand caused.
    */
   @Tag(19)
   record CancelDemand(ObjectName channel) implements ChannelOperation {}
@@ -338,6 +360,10 @@ public sealed interface Operation {
    */
   @Tag(23)
   record Nack(DeliveryId delivery, boolean isFailure) implements Settlement {}
+
+  /** Like {@link Nack}, for a value that the application has not seen: its delivery count stays. */
+  @Tag(30)
+  record ReturnUnseen(DeliveryId delivery) implements Settlement {}
 
   /**
    * Returns a value that has failed. No taker gets it for at least {@code delayMillis}.

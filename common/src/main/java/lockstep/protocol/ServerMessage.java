@@ -117,9 +117,13 @@ public sealed interface ServerMessage {
   @Tag(120)
   record Committed(int shard, CommitReceipt receipt) implements ServerMessage {}
 
-  /** Uses one unit of demand. {@code deliveryNumber} increases per session, from 1. */
+  /**
+   * Uses one unit of the demand of {@code windowId}. {@code deliveryNumber} increases per session,
+   * from 1.
+   */
   @Tag(9)
-  record Delivered(int shard, long sessionId, long deliveryNumber, DeliveredValue delivery)
+  record Delivered(
+      int shard, long sessionId, long deliveryNumber, int windowId, DeliveredValue delivery)
       implements ServerMessage {}
 
   /**

@@ -78,7 +78,8 @@ public final class SequencingChecker {
     state.channels.setListener(
         new ChannelListener() {
           @Override
-          public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+          public void onDelivered(
+              long sessionId, long deliveryNumber, int windowId, DeliveredValue delivery) {
             valuesByChannel
                 .computeIfAbsent(delivery.id().channel(), unused -> new TreeMap<>())
                 .put(delivery.id().valueId(), ByteBuffer.wrap(delivery.value()));

@@ -113,7 +113,8 @@ public final class SnapshotReplayChecker {
     }
 
     @Override
-    public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+    public void onDelivered(
+        long sessionId, long deliveryNumber, int windowId, DeliveredValue delivery) {
       recordOutput(DELIVERY_CODEC, delivery, sessionId, deliveryNumber);
     }
 

@@ -86,6 +86,57 @@ class ChannelTest {
     assertThat(otherWorker.getDeliveredValues()).containsExactly("b");
   }
 
+  private void setWindow(TestClient client, int windowId, int size) {
+    assertThat(client.call(new Operation.SetWindow(channel, 1, windowId, size))).isEqualTo(DONE);
+    fixture.checkReplicas();
+  }
+
+  @Test
+  void windowReplacesEachDeliveryThatEnds() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b", "c", "d", "e");
+    setWindow(worker, 1, 2);
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b");
+    worker.call(new Operation.Ack(worker.deliveries.get(0).id()));
+    worker.call(new Operation.Nack(worker.deliveries.get(1).id(), true));
+    worker.call(new Operation.DelayedNack(worker.deliveries.get(2).id(), 60_000));
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b", "c", "b", "d");
+    setWindow(worker, 1, 1);
+    worker.call(new Operation.Ack(worker.deliveries.get(3).id()));
+    assertThat(worker.deliveries).hasSize(5);
+    worker.call(new Operation.Ack(worker.deliveries.get(4).id()));
+    assertThat(worker.getDeliveredValues()).endsWith("d", "e");
+    producer.call(new Operation.DeleteChannel(channel));
+  }
+
+  @Test
+  void windowIgnoresTheDeliveriesAndTheCancellationOfTakes() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8, "a");
+    worker.demand(channel, 1);
+    setWindow(worker, 1, 1);
+    worker.call(new Operation.CancelDemand(channel));
+    putValues("b", "c");
+    worker.call(new Operation.Ack(worker.deliveries.get(0).id()));
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void unseenValueKeepsItsPositionAndDeliveryCount() {
+    createChannel(ChannelBuffer.Kind.FIXED, 8, "a", "b");
+    setWindow(worker, 1, 1);
+    setWindow(worker, 1, 0);
+    worker.call(new Operation.ReturnUnseen(worker.deliveries.get(0).id()));
+    setWindow(otherWorker, 1, 2);
+    assertThat(otherWorker.getDeliveredValues()).containsExactly("a", "b");
+    assertThat(otherWorker.deliveries).allMatch(delivery -> delivery.deliveryCount() == 1);
+  }
+
+  @Test
+  void windowGetsItsSizeInCopiesOfAPromisedValue() {
+    createChannel(ChannelBuffer.Kind.PROMISE, 1, "a");
+    worker.call(new Operation.SetWindow(channel, 1, 1, 2));
+    assertThat(worker.getDeliveredValues()).containsExactly("a", "a");
+  }
+
   @Test
   void droppingBufferDropsNewest() {
     createChannel(ChannelBuffer.Kind.DROPPING, 2, "a", "b", "c");

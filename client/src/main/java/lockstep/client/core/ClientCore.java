@@ -200,6 +200,16 @@ public final class ClientCore {
     return startTake(new Take(commands, channel, /* precedesTransactions= */ false, handler));
   }
 
+  /**
+   * Opens a window of size 0. The put of a later transaction can pass its demand: the application
+   * does not know when a consumer takes.
+   */
+  public DeliveryWindow openWindow(ObjectName channel, WindowHandler handler) {
+    DeliveryWindow window = new DeliveryWindow(commands, channel, handler);
+    commands.addCharged(window, commands.budget.requests.forHolder(channel), 0);
+    return window;
+  }
+
   private Cancellable startTake(Take take) {
     commands.addTake(take, take.channel);
     return take;

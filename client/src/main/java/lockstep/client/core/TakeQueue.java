@@ -31,10 +31,10 @@ final class TakeQueue {
   /** Bounds the deliveries that one log command makes. */
   private static final int MAX_DEMAND_PER_REQUEST = 4096;
 
-  private static final long BUDGET_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long BUDGET_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Takes fail after this long with a full budget, which their own callers may be holding. */
-  private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum State {
     /** The shard's demand and the values under way add up to {@link #requestedTakes}. */

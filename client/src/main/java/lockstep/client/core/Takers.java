@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import lockstep.client.channel.queue.ChannelQueues;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.ClientScheduler;
@@ -32,12 +33,15 @@ final class Takers {
   private final Map<ObjectName, TakeQueue> queues = new LinkedHashMap<>();
   private final Map<ObjectName, ParkedTakes> parkedTakes = new LinkedHashMap<>();
 
+  private final Map<Integer, DeliveryWindow> windows = new LinkedHashMap<>();
+
   /** The queues whose demand may differ from their takes. */
   private final ArrayDeque<TakeQueue> changedQueues = new ArrayDeque<>();
 
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
   private long lastDeliveryNumber;
+  private int lastWindowId;
   private long reattachCount;
   private long parkedClauseCount;
   private boolean isSendingDemand;
@@ -75,6 +79,22 @@ final class Takers {
 
   void cancel(Take take) {
     getQueue(take.channel).cancel(take);
+  }
+
+  /** Returns the id of {@code window}. */
+  int addWindow(DeliveryWindow window) {
+    do {
+      lastWindowId = lastWindowId % Integer.MAX_VALUE + 1;
+    } while (windows.putIfAbsent(lastWindowId, window) != null);
+    return lastWindowId;
+  }
+
+  void removeWindow(int windowId) {
+    windows.remove(windowId);
+  }
+
+  private void forEachWindow(Consumer<DeliveryWindow> action) {
+    List.copyOf(windows.values()).forEach(action);
   }
 
   void park(TakeClause clause) {
@@ -161,8 +181,15 @@ final class Takers {
     }
     lastDeliveryNumber = message.deliveryNumber();
     DeliveredValue delivery = message.delivery();
-    if (findEpoch(delivery) != null) {
+    if (findEpoch(delivery) == null) {
+      return;
+    } else if (message.windowId() == Operation.SetWindow.NO_WINDOW) {
       getQueue(delivery.id().channel()).handleDelivery(delivery, epoch);
+      return;
+    }
+    DeliveryWindow window = windows.get(message.windowId());
+    if (window == null || !window.acceptDelivery(delivery, epoch)) {
+      giveBack(delivery);
     }
   }
 
@@ -185,6 +212,12 @@ final class Takers {
   void handleDrained(ServerMessage.ChannelDrained notice) {
     // Also without takes, since the shard remembers a deletion until the demand is cancelled.
     getQueue(notice.channel()).handleDrained(notice.nextSequence());
+    forEachWindow(
+        window -> {
+          if (window.channel.equals(notice.channel())) {
+            window.handleDrained(notice.nextSequence());
+          }
+        });
   }
 
   /** Revokes the deliveries and the demand from before epoch {@code number}, if that is new. */
@@ -198,6 +231,7 @@ final class Takers {
     epoch.end();
     epoch = new TakerEpoch(number);
     List.copyOf(queues.values()).forEach(TakeQueue::resetDemand);
+    forEachWindow(DeliveryWindow::resetDemand);
   }
 
   void handleSessionOpened(long epochNumber, List<Request> unsentRequests) {
@@ -206,6 +240,10 @@ final class Takers {
       if (request.getOperation() instanceof Operation.AddDemand demand) {
         request.setOperation(
             new Operation.AddDemand(demand.channel(), epochNumber, demand.count()));
+      } else if (request.getOperation() instanceof Operation.SetWindow window) {
+        request.setOperation(
+            new Operation.SetWindow(
+                window.channel(), epochNumber, window.windowId(), window.size()));
       }
     }
   }
@@ -214,17 +252,20 @@ final class Takers {
     advanceEpoch(epochNumber);
     reattachCount++;
     List.copyOf(queues.values()).forEach(TakeQueue::renewPromiseDemand);
+    forEachWindow(DeliveryWindow::handleReattached);
   }
 
   void handleSessionEnded() {
     lastDeliveryNumber = 0;
     queues.values().forEach(TakeQueue::handleSessionEnded);
+    forEachWindow(DeliveryWindow::handleSessionEnded);
     replaceEpoch(UNKNOWN_EPOCH);
   }
 
   void failAll(RequestFailure failure) {
     List.copyOf(queues.values()).forEach(queue -> queue.failAll(failure));
     List.copyOf(parkedTakes.values()).forEach(parked -> parked.failAll(failure));
+    forEachWindow(window -> window.fail(failure));
     sendDemand();
   }
 }

@@ -67,7 +67,7 @@ public final class ClientScheduler {
   }
 
   /** Throws a handler's exception from a task of its own, where it cannot corrupt client state. */
-  void reportHandlerException(RuntimeException exception) {
+  public void reportHandlerException(RuntimeException exception) {
     loop.execute(
         () -> {
           throw exception;

@@ -70,7 +70,8 @@ public final class CommandQueue {
     addCharged(command, budget.puts.forHolder(channel), payloadBytes);
   }
 
-  private void addCharged(ClientCommand command, ClientMemoryBudget.Share share, int payloadBytes) {
+  /** Adds {@code command} and charges {@code share}, even if that is full. */
+  public void addCharged(ClientCommand command, ClientMemoryBudget.Share share, int payloadBytes) {
     command.reservedBytes = ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes;
     command.share = share;
     share.addUsage(command.reservedBytes);

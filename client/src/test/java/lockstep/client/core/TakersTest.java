@@ -48,7 +48,7 @@ class TakersTest {
   }
 
   private static ServerMessage createDelivered(long number) {
-    return new ServerMessage.Delivered(0, SESSION_ID, number, createValue(number, 1));
+    return new ServerMessage.Delivered(0, SESSION_ID, number, 0, createValue(number, 1));
   }
 
   private static Operation createGiveBack(long valueId) {

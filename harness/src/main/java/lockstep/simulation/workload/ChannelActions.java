@@ -14,9 +14,11 @@ import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.DeliveryWindow;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
+import lockstep.client.core.WindowHandler;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
@@ -253,7 +255,11 @@ final class ChannelActions {
   }
 
   void takeValue(Channel channel) {
-    if (waitingTakes.size() < MAX_WAITING_TAKES) {
+    if (waitingTakes.size() >= MAX_WAITING_TAKES) {
+      return;
+    } else if (scheduler.drawBoolean(0.1)) {
+      new Window(channel).resize(1 + scheduler.getRandom().nextInt(4));
+    } else {
       startTake(channel, delay -> {});
     }
   }
@@ -427,6 +433,61 @@ final class ChannelActions {
             settleDelivery(delivery, value);
           }
         });
+  }
+
+  /** A consumer that changes its size a few times, and then closes. */
+  private final class Window implements WindowHandler {
+    private final long id = context.history.takeId();
+    private final Take take;
+    private final DeliveryWindow window;
+    private boolean isClosed;
+
+    Window(Channel channel) {
+      take = new Take(channel, /* isPoll= */ false, ClientCore.NO_TIMEOUT, delay -> {});
+      window = context.core.openWindow(channel.name(), this);
+      waitingTakes.put(id, window::close);
+    }
+
+    void resize(int size) {
+      window.setSize(size);
+      context.loop.schedule(
+          scheduler.drawLogUniform(MILLISECOND, 2 * SECOND),
+          () -> {
+            if (context.isFinishing || scheduler.drawBoolean(0.4)) {
+              window.close();
+            } else {
+              resize(scheduler.getRandom().nextInt(5));
+            }
+          });
+    }
+
+    @Override
+    public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+      if (isClosed) {
+        throw new ViolationException("client", "window " + id + " got a value after its close");
+      }
+      take.handleDelivery(delivery, epoch);
+    }
+
+    @Override
+    public void handleDrained() {
+      take.handleDrained();
+    }
+
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      take.handleFailure(failure);
+    }
+
+    @Override
+    public void handleClosed() {
+      isClosed = true;
+      if (waitingTakes.remove(id) == null) {
+        throw new ViolationException("client", "window " + id + " closed twice");
+      } else if (context.isClosing) {
+        take.recordFailure();
+      }
+    }
   }
 
   private final class Take implements TakeHandler {

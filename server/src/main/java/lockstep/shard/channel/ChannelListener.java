@@ -7,7 +7,8 @@ import lockstep.protocol.ObjectName;
 public interface ChannelListener {
   ChannelListener NONE = new ChannelListener() {};
 
-  default void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {}
+  default void onDelivered(
+      long sessionId, long deliveryNumber, int windowId, DeliveredValue delivery) {}
 
   default void onDrained(long sessionId, ObjectName channel, long nextSequence) {}
 

@@ -65,6 +65,8 @@ public final class ChannelRequests {
       return endDelivery(channel, session, settlement);
     } else if (operation instanceof Operation.AddDemand demand) {
       return addDemand(channel, session, demand);
+    } else if (operation instanceof Operation.SetWindow window) {
+      return setWindow(channel, session, window);
     } else if (operation instanceof Operation.CancelDemand) {
       return cancelDemand(session, channel.name);
     } else if (operation instanceof Operation.ReduceDemand reduction) {
@@ -232,9 +234,26 @@ public final class ChannelRequests {
       return createHeldLimitFailure(channel);
     }
 
-    taker.subscribe(channel).addDemand(demand.count());
+    taker.subscribe(channel).takes.addCount(demand.count());
     if (channel.wasDrained) {
       table.reportDrained(session.getId(), channel);
+    }
+    return channel.queue.isPromise() ? new Result.ChannelOpened(channel.queue.buffer) : DONE;
+  }
+
+  private Result setWindow(Channel channel, Session session, Operation.SetWindow setting) {
+    Taker taker = table.getTaker(session.getId());
+    if (setting.takerEpoch() != taker.epoch) {
+      return DONE;
+    }
+    Demand window = taker.subscribe(channel).getWindow(setting.windowId());
+    boolean isAllowed =
+        window.computeGrowth(setting.size()) <= Limits.MAX_HELD_DELIVERIES - taker.outstandingCount;
+    window.setWindowSize(isAllowed ? setting.size() : window.getWindowSize());
+    // The client ignores a notice that precedes this request.
+    channel.wasDrained &= window.getCount() == 0;
+    if (!isAllowed) {
+      return createHeldLimitFailure(channel);
     }
     return channel.queue.isPromise() ? new Result.ChannelOpened(channel.queue.buffer) : DONE;
   }
@@ -245,9 +264,9 @@ public final class ChannelRequests {
     if (subscription == null) {
       return new Result.DemandReduced(0);
     }
-    int maxCount = subscription.getDemand() - Math.max(reduction.retainedCount(), 0);
+    int maxCount = subscription.takes.getCount() - Math.max(reduction.retainedCount(), 0);
     int count = Math.max(Math.min(reduction.count(), maxCount), 0);
-    subscription.addDemand(-count);
+    subscription.takes.addCount(-count);
     return new Result.DemandReduced(count);
   }
 
@@ -257,7 +276,7 @@ public final class ChannelRequests {
       taker.deletedChannels.remove(name);
       Subscription subscription = taker.subscriptions.get(name);
       if (subscription != null) {
-        subscription.addDemand(-subscription.getDemand());
+        subscription.takes.addCount(-subscription.takes.getCount());
       }
     }
     return DONE;
@@ -306,6 +325,9 @@ public final class ChannelRequests {
     }
     if (settlement instanceof Operation.Nack nack) {
       channel.returnDelivery(held, nack.isFailure());
+    } else if (settlement instanceof Operation.ReturnUnseen) {
+      channel.removeDelivery(held);
+      channel.queue.returnUnseenValue(held.delivery);
     } else if (settlement instanceof Operation.StartAttempt) {
       held.isAttemptStarted = true;
       return new Result.AttemptStarted(

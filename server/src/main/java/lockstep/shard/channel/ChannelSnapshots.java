@@ -40,9 +40,12 @@ public final class ChannelSnapshots {
       List<SubscriptionImage> subscriptions,
       List<ObjectName> deletedChannels) {}
 
-  private record SubscriptionImage(ObjectName channel, List<Long> reservations) {}
+  private record SubscriptionImage(
+      ObjectName channel, List<Long> reservations, List<WindowImage> windows) {}
 
-  private record DemandImage(long sessionId, int demand) {}
+  private record WindowImage(int id, int size, int heldCount) {}
+
+  private record DemandImage(long sessionId, int windowId, int count) {}
 
   private record NoticeImage(long sessionId, int noticeCount) {}
 
@@ -51,6 +54,7 @@ public final class ChannelSnapshots {
       @Nullable Long sessionId,
       DeliveredValue delivery,
       long number,
+      int windowId,
       boolean isLocked,
       boolean isAttemptStarted) {}
 
@@ -105,7 +109,15 @@ public final class ChannelSnapshots {
     taker.subscriptions.forEach(
         (name, subscription) ->
             subscriptions.add(
-                new SubscriptionImage(name, new LongArrayList(subscription.reservations))));
+                new SubscriptionImage(
+                    name,
+                    new LongArrayList(subscription.reservations),
+                    subscription.windows.values().stream()
+                        .map(
+                            window ->
+                                new WindowImage(
+                                    window.windowId, window.getWindowSize(), window.getHeldCount()))
+                        .toList())));
     return new TakerImage(
         taker.sessionId,
         taker.epoch,
@@ -124,8 +136,9 @@ public final class ChannelSnapshots {
             .sorted(Comparator.comparingLong(NoticeImage::sessionId))
             .toList());
     List<DemandImage> demands = new ArrayList<>();
-    for (Subscription subscription : channel.demandQueue.values()) {
-      demands.add(new DemandImage(subscription.taker.sessionId, subscription.getDemand()));
+    for (Demand demand : channel.demandQueue.copyDemands()) {
+      demands.add(
+          new DemandImage(demand.subscription.taker.sessionId, demand.windowId, demand.getCount()));
     }
     snapshot.addAll(DEMAND_CODEC, demands);
     List<DeliveryImage> deliveries = new ArrayList<>();
@@ -133,7 +146,12 @@ public final class ChannelSnapshots {
       Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
       deliveries.add(
           new DeliveryImage(
-              sessionId, held.delivery, held.number, held.isLocked, held.isAttemptStarted));
+              sessionId,
+              held.delivery,
+              held.number,
+              held.getWindowId(),
+              held.isLocked,
+              held.isAttemptStarted));
     }
     snapshot.addLazily(
         DELIVERY_CODEC,
@@ -176,7 +194,11 @@ public final class ChannelSnapshots {
       }
       for (SubscriptionImage subscription : image.subscriptions()) {
         Channel channel = table.getChannel(subscription.channel());
-        subscription.reservations().forEach(taker.subscribe(channel)::addReservation);
+        Subscription restored = taker.subscribe(channel);
+        subscription.reservations().forEach(restored::addReservation);
+        for (WindowImage window : subscription.windows()) {
+          restored.getWindow(window.id()).restoreWindow(window.size(), window.heldCount());
+        }
       }
     }
     for (Channel channel : table.channels.values()) {
@@ -194,7 +216,11 @@ public final class ChannelSnapshots {
       channel.subscriptions.get(image.sessionId()).addNotices(image.noticeCount());
     }
     for (DemandImage image : snapshot.readAll(DEMAND_CODEC)) {
-      channel.subscriptions.get(image.sessionId()).addDemand(image.demand());
+      Subscription subscription = channel.subscriptions.get(image.sessionId());
+      subscription
+          .windows
+          .getOrDefault(image.windowId(), subscription.takes)
+          .addCount(image.count());
     }
     for (DeliveryImage image : snapshot.readAll(DELIVERY_CODEC)) {
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
@@ -205,7 +231,9 @@ public final class ChannelSnapshots {
       if (image.sessionId() == null) {
         channel.orphanCount++;
       } else {
-        channel.subscriptions.get(image.sessionId().longValue()).addDelivery(held);
+        Subscription holder = channel.subscriptions.get(image.sessionId().longValue());
+        holder.addDelivery(held);
+        held.window = holder.windows.get(image.windowId());
       }
     }
     for (RequestImage image : snapshot.readAll(REQUEST_CODEC)) {

@@ -1,6 +1,7 @@
 package lockstep.shard.channel;
 
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Operation;
 import lockstep.shard.collection.IdTable;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ final class HeldDelivery extends IdTable.Entry {
   /** Null if the taker expired while the delivery was locked. */
   @Nullable Subscription holder;
 
+  /** The window that regains a unit when this delivery ends. */
+  @Nullable Demand window;
+
   /** The index in the deliveries of {@link #holder}. */
   int holderIndex;
 
@@ -34,6 +38,10 @@ final class HeldDelivery extends IdTable.Entry {
     attempt = delivery.id().attempt();
     valueBytes = delivery.value().length;
     this.number = number;
+  }
+
+  int getWindowId() {
+    return window == null ? Operation.SetWindow.NO_WINDOW : window.windowId;
   }
 
   boolean isHeldBy(long sessionId) {

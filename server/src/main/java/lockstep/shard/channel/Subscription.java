@@ -1,8 +1,11 @@
 package lockstep.shard.channel;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Operation;
 
 /** What one session has outstanding on one channel. It exists only while that is something. */
@@ -23,7 +26,14 @@ final class Subscription {
   /** The sequence numbers of the requests that reserved room. */
   final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
 
+  final Demand takes = new Demand(this, Operation.SetWindow.NO_WINDOW);
+
+  /** By id, the windows that have a size or a delivery. */
+  final Int2ObjectMap<Demand> windows = new Int2ObjectLinkedOpenHashMap<>(0);
+
+  /** The units of {@link #takes} and of all {@link #windows}. */
   private int demand;
+
   private int awaitCount;
 
   /** The polls that the session was asked to make, and has not made. */
@@ -54,16 +64,22 @@ final class Subscription {
     return demand > 0 || noticeCount > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
   }
 
-  void addDemand(int delta) {
-    if (demand == 0 && delta > 0) {
-      channel.demandQueue.put(taker.sessionId, this);
-    }
+  /** Returns window {@code windowId}; the caller must set the size of a new one. */
+  Demand getWindow(int windowId) {
+    return windows.computeIfAbsent(windowId, (int id) -> new Demand(this, id));
+  }
+
+  /** Removes the demand of the takes and of all windows. */
+  void cancelAllDemand() {
+    List.copyOf(windows.values()).forEach(window -> window.setWindowSize(0));
+    takes.addCount(-takes.getCount());
+  }
+
+  /** Follows each change of a {@link Demand}. */
+  void countDemand(int delta) {
     demand += delta;
     channel.totalDemand += delta;
     taker.outstandingCount += delta;
-    if (demand == 0) {
-      channel.demandQueue.remove(taker.sessionId);
-    }
     updateRegistration();
   }
 
@@ -84,6 +100,15 @@ final class Subscription {
     updateRegistration();
   }
 
+  /** Holds {@code delivery}, which has just left the buffer, under the taker's {@code number}. */
+  HeldDelivery holdValue(DeliveredValue delivery, long number) {
+    HeldDelivery held = new HeldDelivery(delivery, number);
+    channel.deliveries.addEntry(held);
+    channel.matchCount++;
+    addDelivery(held);
+    return held;
+  }
+
   void addDelivery(HeldDelivery held) {
     held.holder = this;
     held.holderIndex = deliveries.size();
@@ -93,6 +118,10 @@ final class Subscription {
   }
 
   void removeDelivery(HeldDelivery held) {
+    if (held.window != null) {
+      held.window.addHeldCount(-1);
+      held.window = null;
+    }
     held.holder = null;
     HeldDelivery last = deliveries.remove(deliveries.size() - 1);
     if (held.holderIndex < deliveries.size()) {

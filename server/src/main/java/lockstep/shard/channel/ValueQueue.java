@@ -227,16 +227,22 @@ public final class ValueQueue {
 
   /** Raises the delivery count, and puts the value back in its original position. */
   public void returnValue(DeliveredValue delivery, boolean usesAttempt) {
-    DeliveryId deliveryId = delivery.id();
     if (!usesAttempt) {
-      unattemptedCounts.addTo(deliveryId.valueId(), 1);
+      unattemptedCounts.addTo(delivery.id().valueId(), 1);
     }
+    addReturnedValue(delivery, delivery.deliveryCount());
+  }
+
+  /** Puts the value back in its original position, with the delivery count that it had. */
+  void returnUnseenValue(DeliveredValue delivery) {
+    addReturnedValue(delivery, delivery.deliveryCount() - 1);
+  }
+
+  private void addReturnedValue(DeliveredValue delivery, int failureCount) {
+    DeliveryId deliveryId = delivery.id();
     returnedValues.add(
         new BufferedValue(
-            deliveryId.valueId(),
-            deliveryId.attempt(),
-            delivery.deliveryCount(),
-            delivery.value()));
+            deliveryId.valueId(), deliveryId.attempt(), failureCount, delivery.value()));
   }
 
   /** Withholds the value of {@code delivery} for {@code delayMillis}. */

@@ -174,9 +174,11 @@ public final class ChannelOperations implements ChannelListener {
   }
 
   @Override
-  public void onDelivered(long sessionId, long deliveryNumber, DeliveredValue delivery) {
+  public void onDelivered(
+      long sessionId, long deliveryNumber, int windowId, DeliveredValue delivery) {
     gateway.sendMessage(
-        sessionId, new ServerMessage.Delivered(term.shard, sessionId, deliveryNumber, delivery));
+        sessionId,
+        new ServerMessage.Delivered(term.shard, sessionId, deliveryNumber, windowId, delivery));
   }
 
   @Override
