@@ -27,21 +27,23 @@ public final class ObjectName implements Comparable<ObjectName> {
       };
 
   private final byte[] bytes;
-  private final long hash;
-  private final int shardHash;
+
+  // Each is 0 until its first use, because many decoded names are only compared or encoded again.
+  // As in String, a race only repeats the computation.
+  private int hash;
+  private int shardHash;
 
   /** Takes ownership of {@code bytes}. */
   public ObjectName(byte[] bytes) {
     if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
-      throw new IllegalArgumentException(
-          "an object name has 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + bytes.length);
+      throw createLengthException(bytes.length);
     }
     this.bytes = bytes;
-    this.hash = computeHash(bytes, 0, bytes.length);
-    int tagStart = findByte('{', 0) + 1;
-    int tagEnd = findTagEnd(tagStart);
-    shardHash =
-        (int) ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : hash) >>> Integer.SIZE);
+  }
+
+  private static IllegalArgumentException createLengthException(int length) {
+    return new IllegalArgumentException(
+        "an object name has 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + length);
   }
 
   /** Refuses a {@code name} with an unpaired surrogate, which has no UTF-8 form. */
@@ -68,7 +70,23 @@ public final class ObjectName implements Comparable<ObjectName> {
    * decides from it which shard owns the name.
    */
   public int getShard(int shardCount) {
-    return (int) ((Integer.toUnsignedLong(shardHash) * shardCount) >>> Integer.SIZE);
+    int known = shardHash;
+    if (known == 0) {
+      computeHashes();
+      known = shardHash;
+    }
+    return (int) ((Integer.toUnsignedLong(known) * shardCount) >>> Integer.SIZE);
+  }
+
+  private void computeHashes() {
+    long fullHash = computeHash(bytes, 0, bytes.length);
+    hash = (int) fullHash;
+    int tagStart = findByte('{', 0) + 1;
+    int tagEnd = findTagEnd(tagStart);
+    shardHash =
+        (int)
+            ((tagEnd > tagStart ? computeHash(bytes, tagStart, tagEnd) : fullHash)
+                >>> Integer.SIZE);
   }
 
   /** Returns whether a tag selects the shard, which all longer names with this start share. */
@@ -108,13 +126,22 @@ public final class ObjectName implements Comparable<ObjectName> {
   /** Returns the low half of {@link #computeHash}, which is independent of the shard. */
   @Override
   public int hashCode() {
-    return (int) hash;
+    int known = hash;
+    if (known == 0) {
+      computeHashes();
+      known = hash;
+    }
+    return known;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof ObjectName name
-        && hash == name.hash
+    if (!(other instanceof ObjectName name)) {
+      return false;
+    }
+    int ownHash = hash;
+    int otherHash = name.hash;
+    return (ownHash == otherHash || ownHash == 0 || otherHash == 0)
         && Arrays.equals(bytes, name.bytes);
   }
 

@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import lockstep.wire.VarLongs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
@@ -77,14 +78,7 @@ public final class ValueOutput implements AutoCloseable {
 
   /** Writes 7 bits per byte, least significant first. */
   public void writeVarLong(long value) {
-    byte[] target = reserve(10);
-    int offset = size;
-    while ((value & ~0x7FL) != 0) {
-      target[offset++] = (byte) (value | 0x80);
-      value >>>= 7;
-    }
-    target[offset++] = (byte) value;
-    size = offset;
+    size = VarLongs.write(reserve(VarLongs.MAX_BYTES), size, value);
   }
 
   /** Writes {@code value} in zigzag form, so that a small negative number is short too. */

@@ -23,16 +23,13 @@ public abstract class RecordCodec implements Codec<Object> {
   @Override
   public abstract void write(WireWriter writer, Object value);
 
-  protected abstract Object readComponents(WireReader reader);
-
   @Override
-  public final Object read(WireReader reader) {
-    try {
-      return readComponents(reader);
-    } catch (IllegalArgumentException e) {
-      throw new MalformedDataException(
-          "invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
-    }
+  public abstract Object read(WireReader reader);
+
+  /** Converts the refusal of a constructor. */
+  protected final MalformedDataException createInvalidException(IllegalArgumentException cause) {
+    return new MalformedDataException(
+        "invalid " + type.getSimpleName() + ": " + cause.getMessage(), cause);
   }
 
   /** Returns the codec of component {@code index} of {@code type}, or that of a list's elements. */
@@ -54,6 +51,19 @@ public abstract class RecordCodec implements Codec<Object> {
     return reader.readListLength();
   }
 
+  /**
+   * Tests for an {@link ArrayList} first. That leaves the two classes of {@link List#of}, and the
+   * JIT inlines a call with at most two receiver classes.
+   */
+  protected static int getListLength(List<?> list) {
+    return list instanceof ArrayList<?> array ? array.size() : list.size();
+  }
+
+  /** See {@link #getListLength}. */
+  protected static Object getElement(List<?> list, int index) {
+    return list instanceof ArrayList<?> array ? array.get(index) : list.get(index);
+  }
+
   protected static List<Object> createList(int length) {
     return length <= 1 ? List.of() : new ArrayList<>(Math.min(length, MAX_PREALLOCATED_ELEMENTS));
   }
@@ -63,7 +73,7 @@ public abstract class RecordCodec implements Codec<Object> {
     if (length == 1) {
       return List.of(element);
     }
-    list.add(element);
+    ((ArrayList<Object>) list).add(element);
     return list;
   }
 }

@@ -37,6 +37,8 @@ final class RecordCodecGenerator {
   private static final Type OBJECT = Type.getType(Object.class);
   private static final Type CLASS = Type.getType(Class.class);
   private static final Type HANDLE = Type.getType(MethodHandle.class);
+  private static final Type REFUSAL = Type.getType(IllegalArgumentException.class);
+  private static final Type MALFORMED = Type.getType(MalformedDataException.class);
   private static final Method WRITE = createMethod(Type.VOID_TYPE, "write", WRITER, OBJECT);
   private static final String CONSTRUCTOR_FIELD = "constructor$";
 
@@ -160,14 +162,14 @@ final class RecordCodecGenerator {
       code.checkCast(LIST);
       int list = storeNewLocal(code, LIST);
       code.loadLocal(list);
-      code.invokeInterface(LIST, createMethod(Type.INT_TYPE, "size"));
+      code.invokeStatic(BASE, createMethod(Type.INT_TYPE, "getListLength", LIST));
       int length = storeNewLocal(code, Type.INT_TYPE);
       code.loadLocal(length);
       writePrimitive(code, int.class);
       Loop loop = Loop.start(code, length);
       code.loadLocal(list);
       code.loadLocal(loop.index());
-      code.invokeInterface(LIST, createMethod(OBJECT, "get", Type.INT_TYPE));
+      code.invokeStatic(BASE, createMethod(OBJECT, "getElement", LIST, Type.INT_TYPE));
       writeValue(code, name, listType.getActualTypeArguments()[0]);
       loop.finish(code);
     } else if (((Class<?>) type).isPrimitive()) {
@@ -190,7 +192,8 @@ final class RecordCodecGenerator {
   }
 
   private void generateReader() throws NoSuchMethodException {
-    GeneratorAdapter code = startMethod(ACC_PUBLIC, createMethod(OBJECT, "readComponents", READER));
+    GeneratorAdapter code = startMethod(ACC_PUBLIC, createMethod(OBJECT, "read", READER));
+    Label start = code.mark();
     if (hasPrivateConstructor) {
       code.getStatic(ownType, CONSTRUCTOR_FIELD, HANDLE);
     }
@@ -225,7 +228,14 @@ final class RecordCodecGenerator {
       Arrays.stream(values).forEach(code::loadLocal);
       code.invokeConstructor(recordType, constructor);
     }
-    finishMethod(code);
+    code.returnValue();
+
+    code.catchException(start, code.mark(), REFUSAL);
+    code.loadThis();
+    code.swap();
+    code.invokeVirtual(BASE, createMethod(MALFORMED, "createInvalidException", REFUSAL));
+    code.throwException();
+    code.endMethod();
   }
 
   /** Generates code that reads a value of {@code type} and pushes it. */

@@ -72,7 +72,7 @@ final class SealedCodec implements Codec<Object> {
   public void write(WireWriter writer, Object value) {
     Variant variant = variantsByType[findSlot(value.getClass())];
     if (variant == null) {
-      throw new IllegalArgumentException(value.getClass() + " is no " + typeName);
+      throw createTypeException(value);
     }
     writer.writeByte(variant.tag);
     variant.getCodec().write(writer, value);
@@ -83,8 +83,16 @@ final class SealedCodec implements Codec<Object> {
     int tag = reader.readByte();
     Variant variant = variantsByTag[tag];
     if (variant == null) {
-      throw new MalformedDataException("unknown " + typeName + " tag " + tag);
+      throw createTagException(tag);
     }
     return variant.getCodec().read(reader);
+  }
+
+  private IllegalArgumentException createTypeException(Object value) {
+    return new IllegalArgumentException(value.getClass() + " is no " + typeName);
+  }
+
+  private MalformedDataException createTagException(int tag) {
+    return new MalformedDataException("unknown " + typeName + " tag " + tag);
   }
 }

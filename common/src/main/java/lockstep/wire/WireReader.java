@@ -7,6 +7,9 @@ import java.util.Arrays;
 /**
  * Reads what {@link WireWriter} wrote. Every length is checked against the remaining input before
  * allocation, and bad input throws {@link MalformedDataException}. Not thread-safe.
+ *
+ * <p>Servers compile branches that have never run too. So separate methods create the exceptions,
+ * which keeps the others small enough to be inlined.
  */
 public final class WireReader {
   private final byte[] buffer;
@@ -56,20 +59,46 @@ public final class WireReader {
 
   /** Returns the next byte, from 0 to 255. */
   public int readByte() {
-    return buffer[skip(1)] & 0xFF;
+    int index = offset;
+    if (index >= limit) {
+      throw createTruncationException(1);
+    }
+    offset = index + 1;
+    return buffer[index] & 0xFF;
   }
 
   public boolean readBoolean() {
     int value = readByte();
     if (value > 1) {
-      throw new MalformedDataException("expected boolean 0 or 1, found " + value);
+      throw createValueException("boolean 0 or 1", value);
     }
     return value == 1;
   }
 
   public long readVarLong() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+    int first = readByte();
+    return first < 0x80 ? first : readSeveralBytes();
+  }
+
+  /** Returns the variable-length integer whose first byte was the last one read. */
+  private long readSeveralBytes() {
+    int start = offset - 1;
+    if (start > limit - Long.BYTES) {
+      return readRemainingGroups(buffer[start] & 0x7F, 7);
+    }
+    long word = (long) VarLongs.LONG_VIEW.get(buffer, start);
+    long endBits = ~word & VarLongs.CONTINUATION_BITS;
+    long value = VarLongs.compressGroups(word & (endBits ^ (endBits - 1)));
+    if (endBits == 0) {
+      offset = start + Long.BYTES;
+      return readRemainingGroups(value, VarLongs.WORD_VALUE_BITS);
+    }
+    offset = start + (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
+    return value;
+  }
+
+  private long readRemainingGroups(long value, int shift) {
+    for (; shift < Long.SIZE; shift += 7) {
       int next = readByte();
       value |= (long) (next & 0x7F) << shift;
       if (next < 0x80) {
@@ -82,7 +111,7 @@ public final class WireReader {
   public int readVarInt() {
     long value = readVarLong();
     if (value >>> Integer.SIZE != 0) {
-      throw new MalformedDataException("expected a 32-bit integer, found " + value);
+      throw createValueException("a 32-bit integer", value);
     }
     return (int) value;
   }
@@ -107,15 +136,14 @@ public final class WireReader {
   int readListLength() {
     int length = readLength();
     if (length > maxListLength) {
-      throw new MalformedDataException(
-          "a list has " + length + " elements, and the limit is " + maxListLength);
+      throw createListLengthException(length);
     }
     listElementCount += length;
     return length;
   }
 
   public long readFixedLong() {
-    return (long) WireWriter.LONG_VIEW.get(buffer, skip(Long.BYTES));
+    return (long) VarLongs.LONG_VIEW.get(buffer, skip(Long.BYTES));
   }
 
   public double readDouble() {
@@ -123,8 +151,11 @@ public final class WireReader {
   }
 
   public byte[] readBytes() {
-    int start = skip(readVarInt());
-    return Arrays.copyOfRange(buffer, start, offset);
+    int length = readVarInt();
+    int start = skip(length);
+    byte[] bytes = new byte[length];
+    System.arraycopy(buffer, start, bytes, 0, length);
+    return bytes;
   }
 
   /** Reads what {@link #readBytes} does, but returns a view of this reader's buffer. */
@@ -140,8 +171,21 @@ public final class WireReader {
 
   private void requireRemaining(int length) {
     if (length < 0 || length > limit - offset) {
-      throw new MalformedDataException(
-          "expected " + Integer.toUnsignedLong(length) + " bytes, found " + (limit - offset));
+      throw createTruncationException(length);
     }
+  }
+
+  private MalformedDataException createTruncationException(int length) {
+    return new MalformedDataException(
+        "expected " + Integer.toUnsignedLong(length) + " bytes, found " + (limit - offset));
+  }
+
+  private MalformedDataException createListLengthException(int length) {
+    return new MalformedDataException(
+        "a list has " + length + " elements, and the limit is " + maxListLength);
+  }
+
+  private static MalformedDataException createValueException(String expected, long value) {
+    return new MalformedDataException("expected " + expected + ", found " + value);
   }
 }

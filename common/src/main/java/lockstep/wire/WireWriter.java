@@ -2,9 +2,6 @@ package lockstep.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -12,10 +9,6 @@ import java.util.Arrays;
  * Not thread-safe.
  */
 public final class WireWriter {
-  static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  private static final int MAX_VAR_LONG_BYTES = 10;
   private static final int MAX_VAR_INT_BYTES = 5;
   private static final int RESERVED_LENGTH_BYTES = 2;
   private static final int INITIAL_CAPACITY = 256;
@@ -64,15 +57,8 @@ public final class WireWriter {
 
   /** Writes 7 bits per byte, least significant first. A negative value takes 10 bytes. */
   public void writeVarLong(long value) {
-    ensureCapacity(MAX_VAR_LONG_BYTES);
-    byte[] target = buffer;
-    int offset = size;
-    while ((value & ~0x7FL) != 0) {
-      target[offset++] = (byte) (value | 0x80);
-      value >>>= 7;
-    }
-    target[offset++] = (byte) value;
-    size = offset;
+    ensureCapacity(VarLongs.MAX_BYTES);
+    size = VarLongs.write(buffer, size, value);
   }
 
   /** Writes 7 bits per byte, least significant first. A negative value takes 5 bytes. */
@@ -82,7 +68,7 @@ public final class WireWriter {
 
   public void writeFixedLong(long value) {
     ensureCapacity(Long.BYTES);
-    LONG_VIEW.set(buffer, size, value);
+    VarLongs.LONG_VIEW.set(buffer, size, value);
     size += Long.BYTES;
   }
 
@@ -135,7 +121,11 @@ public final class WireWriter {
 
   private void ensureCapacity(int extraBytes) {
     if (buffer.length - size < extraBytes) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, extraBytes)));
+      growBuffer(extraBytes);
     }
+  }
+
+  private void growBuffer(int extraBytes) {
+    buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, extraBytes)));
   }
 }

@@ -35,6 +35,8 @@ final class StateComparator {
           "DelaySchedule.lastDueMillis",
           "Entry.next",
           "HeldDelivery.holderIndex",
+          "ObjectName.hash",
+          "ObjectName.shardHash",
           "OrderingKeyTable.blockedValues",
           "OrderingKeyTable.peakSize",
           "ParkedRequest.number",
