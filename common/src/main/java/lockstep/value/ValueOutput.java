@@ -1,6 +1,5 @@
 package lockstep.value;
 
-import lockstep.wire.VarLongs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
@@ -8,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import lockstep.wire.VarLongs;
 
 /** A size-limited buffer that each thread reuses. Close it after use. Not thread-safe. */
 public final class ValueOutput implements AutoCloseable {

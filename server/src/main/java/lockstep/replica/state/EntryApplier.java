@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import lockstep.raft.LogEntry;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 
 /**
@@ -21,7 +22,7 @@ public final class EntryApplier {
   /** Queued size above which the loop applies batches too. */
   private static final long MAX_QUEUED_BYTES = 256 * 1024;
 
-  private record Batch(long firstIndex, List<LogEntry> entries, long bytes) {}
+  private record Batch(long firstIndex, List<LogEntry> entries, long bytes, boolean isMeasured) {}
 
   private final StateMachine machine;
   private final Executor backgroundExecutor;
@@ -35,8 +36,12 @@ public final class EntryApplier {
   /** Guarded by this object's monitor. It stays true if applying a batch throws. */
   private boolean isBatchIncomplete;
 
-  EntryApplier(StateMachine machine, Executor backgroundExecutor) {
+  private volatile ShardStatistics statistics;
+
+  /** {@code statistics} are those of {@code machine}. */
+  EntryApplier(StateMachine machine, ShardStatistics statistics, Executor backgroundExecutor) {
     this.machine = machine;
+    this.statistics = statistics;
     this.backgroundExecutor = backgroundExecutor;
   }
 
@@ -45,10 +50,24 @@ public final class EntryApplier {
     while (queuedBytes.get() > MAX_QUEUED_BYTES) {
       applyNextBatch();
     }
+    addBatch(new Batch(firstIndex, entries, bytes, /* isMeasured= */ false));
+  }
+
+  /** Updates {@link #getStatistics}: at once if no entry is queued, and otherwise after them. */
+  void requestStatistics() {
+    addBatch(new Batch(0, List.of(), 0, /* isMeasured= */ true));
+  }
+
+  /** Returns the latest measurement, and does not wait for a requested one. */
+  ShardStatistics getStatistics() {
+    return statistics;
+  }
+
+  private void addBatch(Batch batch) {
     boolean isIdle = batches.isEmpty();
-    queuedBytes.addAndGet(bytes);
-    batches.add(new Batch(firstIndex, entries, bytes));
-    if (isIdle && bytes < MIN_BACKGROUND_BYTES) {
+    queuedBytes.addAndGet(batch.bytes());
+    batches.add(batch);
+    if (isIdle && batch.bytes() < MIN_BACKGROUND_BYTES) {
       applyAllBatches();
     } else if (isScheduled.compareAndSet(false, true)) {
       backgroundExecutor.execute(this::applyInBackground);
@@ -91,6 +110,9 @@ public final class EntryApplier {
       applyEntry(machine, batch.firstIndex() + offset, batch.entries().get(offset));
     }
     isBatchIncomplete = false;
+    if (batch.isMeasured()) {
+      statistics = machine.getStatistics();
+    }
     queuedBytes.addAndGet(-batch.bytes());
     batches.remove();
   }

@@ -17,6 +17,7 @@ import lockstep.replica.context.NodeServices;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.WalRecord;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.WriteAheadLog;
@@ -70,6 +71,18 @@ public final class ReplicaState {
   /** Returns the state machine at the applied index, or null while it is being loaded. */
   public @Nullable StateMachine acquireMachine() {
     return applier == null ? null : applier.acquireMachine();
+  }
+
+  /** See {@link EntryApplier#requestStatistics}. */
+  void requestStatistics() {
+    if (applier != null) {
+      applier.requestStatistics();
+    }
+  }
+
+  /** Returns the latest measurement of the state, or null while it is being loaded. */
+  @Nullable ShardStatistics getStatistics() {
+    return applier == null ? null : applier.getStatistics();
   }
 
   /**
@@ -201,7 +214,10 @@ public final class ReplicaState {
           }
           loadPeakHeapBytes = result.get().peakHeapBytes();
           applier =
-              new EntryApplier(machine, context.getServices().environment().backgroundExecutor());
+              new EntryApplier(
+                  machine,
+                  machine.getStatistics(),
+                  context.getServices().environment().backgroundExecutor());
           appliedIndex = snapshotIndex + positions.length + cachedEntries.size();
           machine.preloadBundles();
           onLoaded.run();

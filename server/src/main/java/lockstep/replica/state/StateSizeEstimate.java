@@ -1,7 +1,6 @@
 package lockstep.replica.state;
 
 import lockstep.shard.ShardStatistics;
-import lockstep.shard.StateMachine;
 
 /** The size of a replica's state, which is recomputed only periodically. */
 public final class StateSizeEstimate {
@@ -44,12 +43,12 @@ public final class StateSizeEstimate {
     if (tickCount++ % TICKS_PER_ESTIMATE == 0
         || (heapBytes > 0) != state.isLoaded()
         || Math.abs(logBytes - logBytesAtEstimate) > LOG_BYTES_PER_ESTIMATE) {
-      StateMachine machine = state.acquireMachine();
-      ShardStatistics statistics = machine == null ? null : machine.getStatistics();
-      stateBytes = statistics == null ? 0 : statistics.stateBytes();
-      heapBytes = statistics == null ? 0 : Math.max(1, statistics.estimateHeapBytes());
+      state.requestStatistics();
       logBytesAtEstimate = logBytes;
     }
+    ShardStatistics statistics = state.getStatistics();
+    stateBytes = statistics == null ? 0 : statistics.stateBytes();
+    heapBytes = statistics == null ? 0 : Math.max(1, statistics.estimateHeapBytes());
 
     peakHeapBytesSinceCapture =
         Math.max(heapBytes, isCheckpointing ? peakHeapBytesSinceCapture : 0);

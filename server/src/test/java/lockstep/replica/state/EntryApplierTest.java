@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import lockstep.raft.LogEntry;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import org.junit.jupiter.api.Test;
 
@@ -29,13 +30,35 @@ class EntryApplierTest {
             getClass().getClassLoader(),
             new Class<?>[] {StateMachine.class},
             (proxy, method, arguments) -> {
+              if (method.getName().equals("getStatistics")) {
+                return createStatistics(appliedIndexes.size());
+              }
               if (arguments[0].equals(failingIndex)) {
                 failingIndex = 0;
                 throw new OutOfMemoryError("planted");
               }
               return appliedIndexes.add((Long) arguments[0]);
             });
-    return new EntryApplier((StateMachine) machine, executor);
+    return new EntryApplier((StateMachine) machine, createStatistics(0), executor);
+  }
+
+  private static ShardStatistics createStatistics(int objectCount) {
+    return new ShardStatistics(objectCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  }
+
+  @Test
+  void measurementFollowsQueuedEntriesAndAppliesNoneOnTheLoop() {
+    EntryApplier applier = createApplier(backgroundTasks::add);
+    addEntry(applier, 1);
+    applier.requestStatistics();
+    assertThat(applier.getStatistics()).isEqualTo(createStatistics(1));
+
+    addEntry(applier, LARGE_BYTES);
+    applier.requestStatistics();
+    assertThat(appliedIndexes).containsExactly(1L);
+    assertThat(applier.getStatistics()).isEqualTo(createStatistics(1));
+    backgroundTasks.forEach(Runnable::run);
+    assertThat(applier.getStatistics()).isEqualTo(createStatistics(2));
   }
 
   private void addEntry(EntryApplier applier, int bytes) {
