@@ -163,7 +163,7 @@ public final class SequencingChecker {
         .forEach(name -> useKey(name, execute.position()));
 
     for (Execution.Part part : execute.execution().parts()) {
-      Effects effects = part.effects();
+      Effects effects = part.effects().decode();
       List<ObjectName> channels = effects.puts().stream().map(Effects.Put::channel).toList();
       require(
           isOwner(
@@ -195,7 +195,7 @@ public final class SequencingChecker {
             .filter(
                 part ->
                     byShard.containsKey(part.owner())
-                        || !part.effects().isEmpty()
+                        || !part.effects().decode().isEmpty()
                         || !droppedClaims.contains(new Claim(key, part.owner())))
             .map(Execution.Part::owner)
             .filter(owner -> owner != key.coordinator())
@@ -243,7 +243,7 @@ public final class SequencingChecker {
             require(
                 !execute.execution().findEffects(key.coordinator()).writes().isEmpty()
                     || execute.execution().parts().stream()
-                        .flatMap(part -> part.effects().listWrittenKeys().stream())
+                        .flatMap(part -> part.effects().decode().listWrittenKeys().stream())
                         .anyMatch(name -> isDelegated.test(name, key.coordinator())),
                 "own shards",
                 "ran on shard " + key.coordinator(),

@@ -13,6 +13,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.leader.object.ReadResponder;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.ObjectWrite;
 import org.junit.jupiter.api.AfterEach;
@@ -482,7 +483,8 @@ class TransactionTest {
         new Effects(List.of(new ObjectWrite.SetValue(second, new byte[1])), List.of(), List.of());
     ShardLeader leader = fixture.shards.get(1).leader;
     leader.handleLinkMessage(
-        0, new LinkMessage.Deliver(0, new LinkCommand.Apply(1, effects, null)));
+        0,
+        new LinkMessage.Deliver(0, new LinkCommand.Apply(1, EncodedEffects.encode(effects), null)));
     leader.handleLinkMessage(0, new LinkMessage.Resend(9));
     leader.handleTick();
     assertThat(leader.getEntryBytes()).isZero();

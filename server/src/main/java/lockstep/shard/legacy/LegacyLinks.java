@@ -16,6 +16,7 @@ import lockstep.shard.legacy.LegacyLinkCommand.DropAttempts;
 import lockstep.shard.legacy.LegacyLinkCommand.Replay;
 import lockstep.shard.legacy.LegacyLinkCommand.ReplayCommit;
 import lockstep.shard.legacy.LegacyLinkCommand.Step;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.snapshot.SnapshotReader;
@@ -124,7 +125,7 @@ final class LegacyLinks {
     return new LinkCommand.Commit(
         new LinkCommand.Apply(
             apply.attemptId(),
-            apply.effects(),
+            EncodedEffects.encode(apply.effects()),
             bundle == null ? null : new LinkCommand.Bundle(bundle.id(), bundle.content())),
         decision.position());
   }

@@ -19,23 +19,4 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
   public boolean isEmpty() {
     return writes.isEmpty() && acknowledgements.isEmpty() && puts.isEmpty();
   }
-
-  /** Returns the size of the values, deltas, validators and metadata. */
-  public long countBytes() {
-    long byteCount = 0;
-    for (int index = 0; index < writes.size(); index++) {
-      ObjectWrite write = writes.get(index);
-      if (write instanceof ObjectWrite.SetValue setValue) {
-        byteCount += setValue.value().length;
-      } else if (write instanceof ObjectWrite.Patch patch) {
-        byteCount += patch.delta().edits().length;
-      } else if (write instanceof ObjectWrite.Replace replace) {
-        byteCount += replace.object().countBytes();
-      }
-    }
-    for (int index = 0; index < puts.size(); index++) {
-      byteCount += puts.get(index).value().length;
-    }
-    return byteCount;
-  }
 }

@@ -1,62 +1,59 @@
 package lockstep.shard.link;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import lockstep.wire.WireWriter;
 
 /** The permanent, ordered connection between this shard and one other, in both directions. */
 public final class Link {
-  private static final int COMMAND_OVERHEAD_BYTES = 64;
-
-  /** A link is usually not in the CPU cache, so a list of these is cheaper than arrays. */
-  private static final class OutboxNode {
-    final LinkCommand command;
-    final long bytes;
-    @Nullable OutboxNode next;
-
-    OutboxNode(LinkCommand command) {
-      this.command = command;
-      bytes = estimateBytes(command);
-    }
-  }
+  private static final int COMMAND_OVERHEAD_BYTES = 32;
 
   private final int shard;
 
-  /** The outbox: the commands that the other shard may not have applied. */
-  private @Nullable OutboxNode first;
+  /** Empty between calls, and shared by the links of a shard. */
+  private final WireWriter buffer;
 
-  private @Nullable OutboxNode last;
-  private int outboxSize;
+  /** The encoded commands that the other shard may not have applied. */
+  private final ArrayDeque<byte[]> outbox = new ArrayDeque<>(0);
 
   long firstOutboxSequence;
   long receivedCount;
   private long outboxBytes;
-  private int recoveryCommandCount;
 
-  Link(int shard) {
+  /** The sequence number that follows the last {@link LinkCommand.Recovery} of the outbox. */
+  private long recoveryEndSequence;
+
+  Link(int shard, WireWriter buffer) {
     this.shard = shard;
+    this.buffer = buffer;
   }
 
   public int getShard() {
     return shard;
   }
 
-  public List<LinkCommand> copyOutbox() {
-    List<LinkCommand> commands = new ArrayList<>(outboxSize);
-    for (OutboxNode node = first; node != null; node = node.next) {
-      commands.add(node.command);
-    }
-    return commands;
+  /** Returns the commands of the outbox from sequence number {@code sequence} on. */
+  public Stream<LinkCommand> decodeOutbox(long sequence) {
+    return outbox.stream()
+        .skip(Math.max(0, sequence - firstOutboxSequence))
+        .map(LinkCommand.CODEC::decode);
+  }
+
+  /** Returns a supplier of the present outbox, which any thread may call later. */
+  Supplier<List<LinkCommand>> captureOutbox() {
+    List<byte[]> commands = List.copyOf(outbox);
+    return () -> commands.stream().map(LinkCommand.CODEC::decode).toList();
   }
 
   public int getOutboxSize() {
-    return outboxSize;
+    return outbox.size();
   }
 
-  public LinkCommand getLastCommand() {
-    return requireNonNull(last).command;
+  public LinkCommand decodeLastCommand() {
+    return LinkCommand.CODEC.decode(outbox.getLast());
   }
 
   public long getOutboxBytes() {
@@ -69,7 +66,7 @@ public final class Link {
 
   /** Returns the number of commands ever sent, which is also the sequence number of the next. */
   public long getSentCount() {
-    return firstOutboxSequence + outboxSize;
+    return firstOutboxSequence + outbox.size();
   }
 
   /** Returns the number of commands that were applied from the other shard. */
@@ -84,22 +81,13 @@ public final class Link {
   /** Drops the commands below {@code sequence}, which the other shard has applied. */
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
-      OutboxNode node = requireNonNull(first);
-      first = node.next;
-      // A promoted node would otherwise keep its successors alive until an old collection.
-      node.next = null;
-      outboxSize--;
-      outboxBytes -= node.bytes;
-      recoveryCommandCount -= node.command instanceof LinkCommand.Recovery ? 1 : 0;
-    }
-    if (first == null) {
-      last = null;
+      outboxBytes -= COMMAND_OVERHEAD_BYTES + outbox.removeFirst().length;
     }
   }
 
   /** Returns whether the other shard may still hold claims from before the last restart. */
   public boolean isRestarting() {
-    return recoveryCommandCount > 0;
+    return firstOutboxSequence < recoveryEndSequence;
   }
 
   public int getEpoch() {
@@ -124,7 +112,7 @@ public final class Link {
   /** Returns the committed effects in the outbox, as commands that need no sequence number. */
   public List<LinkCommand.Replay> createReplays() {
     List<LinkCommand.Replay> replays = new ArrayList<>();
-    for (LinkCommand command : copyOutbox()) {
+    for (LinkCommand command : decodeOutbox(0).toList()) {
       if (command instanceof LinkCommand.Replay replay) {
         replays.add(replay);
       } else if (command instanceof LinkCommand.Decision decision
@@ -137,28 +125,12 @@ public final class Link {
   }
 
   void addCommand(LinkCommand command) {
-    OutboxNode node = new OutboxNode(command);
-    if (last == null) {
-      first = node;
-    } else {
-      last.next = node;
+    LinkCommand.CODEC.write(buffer, command);
+    outbox.addLast(buffer.toByteArray());
+    outboxBytes += COMMAND_OVERHEAD_BYTES + buffer.size();
+    buffer.clear();
+    if (command instanceof LinkCommand.Recovery) {
+      recoveryEndSequence = getSentCount();
     }
-    last = node;
-    outboxSize++;
-    outboxBytes += node.bytes;
-    recoveryCommandCount += command instanceof LinkCommand.Recovery ? 1 : 0;
-  }
-
-  private static long estimateBytes(LinkCommand command) {
-    long byteCount = COMMAND_OVERHEAD_BYTES;
-    if (command instanceof LinkCommand.Decision decision) {
-      LinkCommand.Bundle bundle = decision.apply().bundle();
-      byteCount +=
-          decision.apply().effects().countBytes() + (bundle == null ? 0 : bundle.content().length);
-    }
-    if (command instanceof LinkCommand.Complete complete && complete.result() != null) {
-      byteCount += complete.result().countPayloadBytes();
-    }
-    return byteCount;
   }
 }

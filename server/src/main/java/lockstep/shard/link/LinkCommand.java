@@ -2,11 +2,14 @@ package lockstep.shard.link;
 
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
+import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A step of a transaction, which a participant applies exactly once and in the order sent. */
 public sealed interface LinkCommand {
+  Codec<LinkCommand> CODEC = Codec.of(LinkCommand.class);
+
   /** Returns the coordinator's id for the attempt, which it never reuses. */
   long attemptId();
 
@@ -29,9 +32,14 @@ public sealed interface LinkCommand {
    * @param bundle the code of a validator that {@code effects} installs
    */
   @Tag(3)
-  record Apply(long attemptId, Effects effects, @Nullable Bundle bundle) implements Decision {
+  record Apply(long attemptId, EncodedEffects encodedEffects, @Nullable Bundle bundle)
+      implements Decision {
     public static Apply createAbort(long attemptId) {
-      return new Apply(attemptId, Effects.NONE, null);
+      return new Apply(attemptId, EncodedEffects.NONE, null);
+    }
+
+    public Effects effects() {
+      return encodedEffects.decode();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The links of a shard. */
@@ -22,9 +23,9 @@ public final class LinkTable {
 
   private static final Codec<Integer> EPOCH_CODEC = Codec.of(Integer.class);
   private static final Codec<LinkImage> LINK_CODEC = Codec.of(LinkImage.class);
-  private static final Codec<LinkCommand> COMMAND_CODEC = Codec.of(LinkCommand.class);
 
   private final @Nullable Link[] links;
+  private final WireWriter buffer = new WireWriter();
   private Listener listener = Listener.NONE;
   private int ownEpoch;
 
@@ -58,7 +59,7 @@ public final class LinkTable {
   public Link getLink(int shard) {
     Link link = links[shard];
     if (link == null) {
-      link = new Link(shard);
+      link = new Link(shard, buffer);
       links[shard] = link;
     }
     return link;
@@ -91,7 +92,7 @@ public final class LinkTable {
                 link ->
                     new LinkImage(link.getShard(), link.firstOutboxSequence, link.receivedCount))
             .toList());
-    usedLinks.forEach(link -> snapshot.addAll(COMMAND_CODEC, link.copyOutbox()));
+    usedLinks.forEach(link -> snapshot.addLazily(LinkCommand.CODEC, link.captureOutbox()));
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
@@ -101,7 +102,7 @@ public final class LinkTable {
           image.shard(),
           image.firstOutboxSequence(),
           image.receivedCount(),
-          snapshot.readAll(COMMAND_CODEC));
+          snapshot.readAll(LinkCommand.CODEC));
     }
   }
 

@@ -11,6 +11,7 @@ import lockstep.invariant.Invariants;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
@@ -125,7 +126,7 @@ public final class Coordinator {
       if (participant == shard) {
         continue;
       }
-      Effects effects = parts.get(index).effects();
+      EncodedEffects effects = parts.get(index).effects();
       LinkCommand.Apply apply =
           new LinkCommand.Apply(
               attemptId, effects, findBundle(effects, execution.validatorBundle()));
@@ -134,7 +135,7 @@ public final class Coordinator {
           participant == request.origin()
               ? new LinkCommand.Complete(apply, position, isWithheld ? null : result)
               : new LinkCommand.Commit(apply, position));
-      if (!effects.puts().isEmpty()) {
+      if (effects.hasPuts()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
@@ -148,7 +149,7 @@ public final class Coordinator {
 
   private boolean hasRemotePuts(List<Execution.Part> parts) {
     for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).owner() != shard && !parts.get(index).effects().puts().isEmpty()) {
+      if (parts.get(index).owner() != shard && parts.get(index).effects().hasPuts()) {
         return true;
       }
     }
@@ -179,11 +180,11 @@ public final class Coordinator {
     sessions.completeRequest(sessions.getSession(request.sessionId()), request.sequence(), result);
   }
 
-  private LinkCommand.@Nullable Bundle findBundle(Effects effects, @Nullable BundleId id) {
+  private LinkCommand.@Nullable Bundle findBundle(EncodedEffects effects, @Nullable BundleId id) {
     if (id == null) {
       return null;
     }
-    for (ObjectWrite write : effects.writes()) {
+    for (ObjectWrite write : effects.decode().writes()) {
       if (write instanceof ObjectWrite.Replace replace
           && id.equals(replace.object().findValidatorBundle())) {
         return new LinkCommand.Bundle(id, bundles.getContent(id));

@@ -4,6 +4,7 @@ import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.object.ObjectTable;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 public record Execution(
     List<Part> parts, byte @Nullable [] result, @Nullable BundleId validatorBundle) {
   /** The effects on the names of shard {@code owner}, which may be none. */
-  public record Part(int owner, Effects effects) {}
+  public record Part(int owner, EncodedEffects effects) {}
 
   /** Returns the effects on {@code shard}. */
   public Effects findEffects(int shard) {
     for (int index = 0; index < parts.size(); index++) {
       if (parts.get(index).owner == shard) {
-        return parts.get(index).effects;
+        return parts.get(index).effects.decode();
       }
     }
     return Effects.NONE;
@@ -34,6 +35,6 @@ public record Execution(
   /** The local effects must have been applied to {@code objects}. */
   Result createResult(ObjectTable objects) {
     return new Result.Returned(
-        result != null ? result : Outcome.readFirstValue(parts.get(0).effects, objects));
+        result != null ? result : Outcome.readFirstValue(parts.get(0).effects.decode(), objects));
   }
 }

@@ -10,6 +10,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.RequestId;
@@ -43,7 +44,7 @@ class ExecutionTest {
     assertThat(state.objects.findObject(moved)).isNull();
     assertThat(state.links.findUsedLinks()).extracting(Link::getShard).containsExactly(ORIGIN);
     LinkCommand.Complete decision =
-        (LinkCommand.Complete) state.links.getLink(ORIGIN).getLastCommand();
+        (LinkCommand.Complete) state.links.getLink(ORIGIN).decodeLastCommand();
     assertThat(decision.apply().effects().listWrittenKeys()).containsExactly(moved);
     assertThat(((Result.Returned) decision.result()).value()).isEqualTo(REMOTE_VALUE);
   }
@@ -51,7 +52,7 @@ class ExecutionTest {
   @Test
   void repeatedPositionViolatesAnInvariant() {
     Execution execution =
-        new Execution(List.of(new Execution.Part(ORIGIN, Effects.NONE)), LOCAL_VALUE, null);
+        new Execution(List.of(new Execution.Part(ORIGIN, EncodedEffects.NONE)), LOCAL_VALUE, null);
     applyFromLog(1024, execution);
     assertThatIllegalStateException()
         .isThrownBy(() -> applyFromLog(1024, execution))
@@ -68,7 +69,8 @@ class ExecutionTest {
   private static Execution.Part createPart(int owner, ObjectName name, byte[] value) {
     ObjectWrite write =
         new ObjectWrite.Replace(name, new StoredObject(ObjectKind.REF, value, null, null), true);
-    return new Execution.Part(owner, new Effects(List.of(write), List.of(), List.of()));
+    return new Execution.Part(
+        owner, EncodedEffects.encode(new Effects(List.of(write), List.of(), List.of())));
   }
 
   private static ObjectName findName(int hashShard) {

@@ -152,12 +152,9 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
       peer.lastProgressNanos = term.context.nanoTime();
     }
     if (message instanceof LinkMessage.Resend && count == peer.acknowledgedCount) {
-      long sequence = peer.link.getFirstOutboxSequence();
-      for (LinkCommand command : peer.link.copyOutbox()) {
-        if (sequence >= count) {
-          term.context.sendToShard(source, new LinkMessage.Deliver(sequence, command));
-        }
-        sequence++;
+      long sequence = count;
+      for (LinkCommand command : peer.link.decodeOutbox(count).toList()) {
+        term.context.sendToShard(source, new LinkMessage.Deliver(sequence++, command));
       }
     }
   }
@@ -261,7 +258,8 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
     }
     if (peer.acknowledgedCount < link.getSentCount()) {
       term.context.sendToShard(
-          link.getShard(), new LinkMessage.Deliver(link.getSentCount() - 1, link.getLastCommand()));
+          link.getShard(),
+          new LinkMessage.Deliver(link.getSentCount() - 1, link.decodeLastCommand()));
     }
   }
 

@@ -36,6 +36,7 @@ public final class CallRunner {
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
+  final Executions executions;
   private final DiscoveryCache discoveries = new DiscoveryCache();
 
   public CallRunner(
@@ -57,6 +58,7 @@ public final class CallRunner {
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
     this.withheldResults = withheldResults;
+    executions = new Executions(term.shard);
   }
 
   public Footprint addPredictions(Call call, Footprint footprint) {
@@ -161,7 +163,7 @@ public final class CallRunner {
             term.takeAttemptId(),
             findPosition(0),
             request,
-            Executions.createExecution(outcome, view, term.shard, List.of())),
+            executions.createExecution(outcome, view, List.of())),
         completed,
         view);
     return null;

@@ -291,7 +291,7 @@ public final class CoordinatorLeader {
             attempt.getId(),
             runner.findPosition(attempt.findLowestPosition()),
             attempt.job.request(),
-            Executions.createExecution(outcome, view, term.shard, attempt.parts)),
+            runner.executions.createExecution(outcome, view, attempt.parts)),
         completed,
         view);
     sequencer.recordExecution(attempt);

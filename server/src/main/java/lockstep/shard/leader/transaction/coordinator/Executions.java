@@ -4,16 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import lockstep.invariant.Invariants;
 import lockstep.shard.link.Effects;
+import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.transaction.Execution;
 import lockstep.shard.transaction.Outcome;
+import lockstep.wire.WireWriter;
 
 /** Groups the effects of an attempt by the shards that have granted their names. */
 final class Executions {
-  private Executions() {}
+  private final int shard;
+  private final WireWriter buffer = new WireWriter();
 
-  /** {@code outcome} is that of a run on {@code view}, and {@code shard} is the coordinator. */
-  static Execution createExecution(
-      Outcome outcome, TransactionView view, int shard, List<Attempt.Part> participants) {
+  /** {@code shard} is the coordinator. */
+  Executions(int shard) {
+    this.shard = shard;
+  }
+
+  /** {@code outcome} is that of a run on {@code view}. */
+  Execution createExecution(
+      Outcome outcome, TransactionView view, List<Attempt.Part> participants) {
     Effects effects = outcome.effects();
     int[] owners = listOwners(effects, view);
     List<Execution.Part> parts = new ArrayList<>(participants.size() + 1);
@@ -24,7 +32,9 @@ final class Executions {
       effectCount += owned.writes().size() + owned.acknowledgements().size() + owned.puts().size();
       if (owner != shard || !owned.isEmpty()) {
         boolean hasResult = outcome.result() == null && owner == owners[0];
-        parts.add(hasResult ? 0 : parts.size(), new Execution.Part(owner, owned));
+        parts.add(
+            hasResult ? 0 : parts.size(),
+            new Execution.Part(owner, EncodedEffects.encode(owned, buffer)));
       }
     }
     Invariants.check(

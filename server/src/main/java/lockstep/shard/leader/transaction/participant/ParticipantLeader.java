@@ -324,7 +324,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       return decision;
     }
     LinkCommand.Apply apply =
-        new LinkCommand.Apply(decision.attemptId(), decision.apply().effects(), null);
+        new LinkCommand.Apply(decision.attemptId(), decision.apply().encodedEffects(), null);
     return decision instanceof LinkCommand.Complete complete
         ? new LinkCommand.Complete(apply, complete.position(), complete.result())
         : new LinkCommand.Commit(apply, decision.position());
