@@ -1,12 +1,9 @@
 package lockstep.protocol;
 
 import lockstep.transport.Connection;
-import lockstep.wire.FormatVersion;
 
 /** Bounds that clients and servers must agree on. */
 public final class Limits {
-  /** Version of the messages in this package and between servers. It equals the format version. */
-  public static final int PROTOCOL_VERSION = FormatVersion.CURRENT;
 
   public static final int MAX_SHARD_COUNT = 1024;
   public static final int MAX_NAME_BYTES = 512;

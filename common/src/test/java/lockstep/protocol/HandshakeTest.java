@@ -7,8 +7,9 @@ import org.junit.jupiter.api.Test;
 /** Pins the bytes that let any two releases refuse each other with a readable message. */
 class HandshakeTest {
   @Test
-  void handshakeStartsWithVersion() {
-    assertThat(Handshake.CODEC.encode(new Handshake(77, Handshake.Role.CLIENT, 5))).startsWith(77);
+  void handshakeKeepsItsLayout() {
+    assertThat(Handshake.CODEC.encode(new Handshake(77, Handshake.Role.NODE, 5, 76)))
+        .containsExactly(77, 2, 5, 76);
   }
 
   @Test

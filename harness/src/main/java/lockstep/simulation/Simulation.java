@@ -15,6 +15,7 @@ import lockstep.simulation.fault.FaultInjector;
 import lockstep.simulation.workload.CapturedBackup;
 import lockstep.simulation.workload.RestoreCheck;
 import lockstep.simulation.workload.SimulatedWorkload;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Runs production servers and clients under faults, on one thread, as a function of one seed. */
@@ -121,6 +122,7 @@ public final class Simulation {
 
   /** Restores {@code backup} under faults, and checks its keys and channels. */
   private void restoreCluster(CapturedBackup backup) {
+    cluster.installRelease(FormatVersion.SUPPORTED.newest());
     cluster.startServers();
     RestoreCheck check =
         new RestoreCheck(scheduler, network, cluster.getAddresses(), backup, generation++);

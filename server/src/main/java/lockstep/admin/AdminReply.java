@@ -33,6 +33,7 @@ public sealed interface AdminReply {
       int nodeId,
       long incarnation,
       String zone,
+      NodeRelease release,
       @Nullable ClusterDescriptor descriptor,
       long walBytes,
       List<ShardRoute> routes,

@@ -32,6 +32,20 @@ public sealed interface AdminRequest {
   @Tag(3)
   record UpdateNode(ClusterDescriptor.NodeDescriptor node) implements AdminRequest {}
 
+  /**
+   * Makes the node refuse any later start with a release that lacks {@code version}. Answered with
+   * {@link AdminReply.Done} once that is durable.
+   */
+  @Tag(40)
+  record PromiseVersion(int version) implements AdminRequest {}
+
+  /**
+   * Raises the cluster's version, which every node must have promised; the node that gets this
+   * passes it on. Answered with {@link AdminReply.Done}.
+   */
+  @Tag(41)
+  record RaiseVersion(int version) implements AdminRequest {}
+
   /** Asks the leader of {@code shard}. Answered with {@link AdminReply.Inspected}. */
   @Tag(30)
   record Inspect(int shard, ShardQuery query) implements AdminRequest {}

@@ -3,6 +3,7 @@ package lockstep.cli;
 import java.io.IOException;
 import java.security.Security;
 import java.util.Map;
+import lockstep.wire.FormatVersion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       MoveLeaderCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,
+      UpgradeCommand.class,
       BackupCommand.class,
       ForceCommand.class,
       AdoptCommand.class,
@@ -56,11 +58,23 @@ public final class Main {
       description = "Print this help.")
   boolean isHelpRequested;
 
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Print the release and the protocol versions that it supports.")
+  boolean isVersionRequested;
+
   private Main() {}
 
   /** Returns the parser and executor of the commands. */
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version(
+            "lockstep %s, protocol version %s"
+                .formatted(FormatVersion.getRelease(), FormatVersion.SUPPORTED));
+    return commandLine
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);

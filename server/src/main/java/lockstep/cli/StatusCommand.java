@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import lockstep.admin.NodeRelease;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Problem;
@@ -15,7 +18,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Print the state of a cluster's nodes and shards.")
 final class StatusCommand extends AdminCommand {
-  private static final String NODE_FORMAT = "%-5s %-22s %-12s %-14s %8s %7s %8s%n";
+  private static final String NODE_FORMAT = "%-5s %-22s %-12s %-14s %8s %7s %8s  %s%n";
   private static final String SHARD_FORMAT = "%-6s %-7s %-16s %-8s %10s %9s%n";
 
   private static final int MAX_LISTED_STUCK_KEYS = 20;
@@ -51,9 +54,18 @@ final class StatusCommand extends AdminCommand {
     }
     output.printf("%s: %s%n%n", report.healthy() ? "healthy" : "UNHEALTHY", status.formatSummary());
     output.printf(
-        NODE_FORMAT, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "WAL MiB");
+        NODE_FORMAT,
+        "NODE",
+        "ADDRESS",
+        "ZONE",
+        "STATE",
+        "REPLICAS",
+        "LEADERS",
+        "WAL MiB",
+        "RELEASE");
     for (StatusReport.Node node : report.nodes()) {
       Long walBytes = node.walBytes();
+      NodeRelease release = node.release();
       output.printf(
           NODE_FORMAT,
           node.id(),
@@ -63,8 +75,10 @@ final class StatusCommand extends AdminCommand {
               + (node.draining() ? ", draining" : ""),
           node.replicaCount(),
           node.leaderCount(),
-          walBytes == null ? "-" : Long.toString(walBytes >> 20));
+          walBytes == null ? "-" : Long.toString(walBytes >> 20),
+          release == null ? "-" : TerminalText.escapeControls(release.name()));
     }
+    printVersions(report, output);
     printProblems(report, output);
     List<StatusReport.Shard> shards =
         report.shards().stream().filter(shard -> listsAllShards || !shard.healthy()).toList();
@@ -81,6 +95,26 @@ final class StatusCommand extends AdminCommand {
           shard.healthy() ? "yes" : "NO",
           Objects.toString(shard.objectCount(), "-"),
           Objects.toString(shard.sessionCount(), "-"));
+    }
+  }
+
+  private static void printVersions(StatusReport report, PrintWriter output) {
+    List<NodeRelease> releases =
+        report.nodes().stream().map(StatusReport.Node::release).filter(Objects::nonNull).toList();
+    output.printf("%nThe cluster has version %d.", report.version());
+    Map<Integer, Integer> connectionCounts = new TreeMap<>();
+    releases.stream()
+        .flatMap(release -> release.clientCounts().stream())
+        .forEach(
+            clients ->
+                connectionCounts.merge(clients.version(), clients.connectionCount(), Integer::sum));
+    connectionCounts.forEach(
+        (version, count) ->
+            output.printf(" Client connections of version %d: %d.", version, count));
+    output.println();
+    if (releases.size() == report.nodes().size()
+        && releases.stream().allMatch(release -> release.versions().newest() > report.version())) {
+      output.println("Every server is upgraded. `lockstep upgrade finalize` raises the version.");
     }
   }
 

@@ -1,5 +1,6 @@
 package lockstep.cluster;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.function.BinaryOperator;
 import lockstep.protocol.Limits;
 import lockstep.transport.Address;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
+import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCount voters per shard
  * @param founders the nodes that the cluster was created with, which fix the first placement
  * @param nodes removed ones included
+ * @param version the newest that the nodes may speak and write. It only rises, and only after every
+ *     node has {@linkplain lockstep.storage.VersionPromise promised} it
  */
 public record ClusterDescriptor(
     long clusterId,
     int shardCount,
     int replicaCount,
     List<Founder> founders,
-    List<NodeDescriptor> nodes) {
+    List<NodeDescriptor> nodes,
+    int version) {
   public static final Codec<ClusterDescriptor> CODEC = Codec.of(ClusterDescriptor.class);
 
   private static final Comparator<NodeDescriptor> BY_RECENCY =
@@ -43,6 +49,13 @@ public record ClusterDescriptor(
     nodes = nodes.stream().sorted(Comparator.comparingInt(NodeDescriptor::nodeId)).toList();
   }
 
+  /** Decodes the bytes that a data directory of any format holds. */
+  public static ClusterDescriptor decodeStored(byte[] bytes) {
+    // Formats 1 to 3 end before the version, which the added byte supplies.
+    WireReader reader = new WireReader(Arrays.copyOf(bytes, bytes.length + 1));
+    return CODEC.read(reader).raiseVersion(FormatVersion.SUPPORTED.oldest());
+  }
+
   /** Returns the nodes that have not been removed, ordered by id. */
   public List<NodeDescriptor> getCurrentNodes() {
     return nodes.stream().filter(node -> node.state() != NodeState.REMOVED).toList();
@@ -58,7 +71,17 @@ public record ClusterDescriptor(
     nodes.forEach(node -> merged.put(node.nodeId(), node));
     otherNodes.forEach(node -> merged.merge(node.nodeId(), node, BinaryOperator.maxBy(BY_RECENCY)));
     return new ClusterDescriptor(
-        clusterId, shardCount, replicaCount, founders, List.copyOf(merged.values()));
+        clusterId, shardCount, replicaCount, founders, List.copyOf(merged.values()), version);
+  }
+
+  /** Also takes the higher version. {@code other} must describe the same cluster. */
+  public ClusterDescriptor merge(ClusterDescriptor other) {
+    return merge(other.nodes).raiseVersion(other.version);
+  }
+
+  public ClusterDescriptor raiseVersion(int minVersion) {
+    return new ClusterDescriptor(
+        clusterId, shardCount, replicaCount, founders, nodes, Math.max(version, minVersion));
   }
 
   /**

@@ -1,8 +1,8 @@
 package lockstep.control;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.environment.NodeEnvironment;
@@ -39,6 +39,7 @@ public final class ControlPlane implements PeerEvents {
   private final NetworkLoop networkLoop;
   private final NodeStorage storage;
   private final NodeServices services;
+  private final Consumer<ClusterDescriptor> onDescriptor;
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
   private final ResourceMonitor resources;
@@ -55,7 +56,12 @@ public final class ControlPlane implements PeerEvents {
   private int stalledTickCount;
 
   public ControlPlane(
-      ShardLoops loops, NetworkLoop networkLoop, NodeStorage storage, NodeServices services) {
+      ShardLoops loops,
+      NetworkLoop networkLoop,
+      NodeStorage storage,
+      NodeServices services,
+      Consumer<ClusterDescriptor> onDescriptor) {
+    this.onDescriptor = onDescriptor;
     NodeEnvironment environment = services.environment();
     this.loop = environment.controlLoop();
     this.loops = loops;
@@ -188,7 +194,7 @@ public final class ControlPlane implements PeerEvents {
     if (message instanceof ControlMessage.Routes routes) {
       handleRoutes(routes.routes());
     } else if (message instanceof ControlMessage.DescriptorChanged changed) {
-      mergeNodes(changed.descriptor().nodes());
+      onDescriptor.accept(changed.descriptor());
     } else if (message instanceof ControlMessage.Load report) {
       balancer.handleLoad(sourceNodeId, report.load());
     } else if (message instanceof ControlMessage.ChangePlacement placement) {
@@ -222,18 +228,8 @@ public final class ControlPlane implements PeerEvents {
     }
   }
 
-  /** Stores whatever is new in {@code nodes}, and passes it on to peers and clients. */
-  public void mergeNodes(List<ClusterDescriptor.NodeDescriptor> nodes) {
-    ClusterDescriptor descriptor = directory.getDescriptor().merge(nodes);
-    if (descriptor.equals(directory.getDescriptor())) {
-      return;
-    }
-    try {
-      storage.saveDescriptor(ClusterDescriptor.CODEC.encode(descriptor));
-    } catch (IOException e) {
-      services.lifecycle().handleIoFailure(e);
-      return;
-    }
+  /** Starts to use {@code descriptor}, which is durable, and tells peers and clients. */
+  public void publishDescriptor(ClusterDescriptor descriptor) {
     directory.setDescriptor(descriptor);
     failureDetector.broadcast(new ControlMessage.DescriptorChanged(descriptor));
     networkLoop.handleAddressChange();

@@ -3,6 +3,7 @@ package lockstep.environment;
 import java.time.Duration;
 import lockstep.time.Timeouts;
 import lockstep.transport.Address;
+import lockstep.wire.VersionRange;
 
 /**
  * The settings of one server.
@@ -15,6 +16,7 @@ import lockstep.transport.Address;
  * @param logCacheBytes memory per replica for committed entries that a follower still needs
  * @param maxDirectClients client connections up to which clients send to the leaders directly, and
  *     above which each sends through one gateway
+ * @param versions those of this release, unless the simulator runs the node as the previous one
  */
 public record NodeOptions(
     String clusterName,
@@ -27,7 +29,8 @@ public record NodeOptions(
     long minWalBytes,
     int logCacheBytes,
     int maxDirectClients,
-    ResourceLimits limits) {
+    ResourceLimits limits,
+    VersionRange versions) {
 
   public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(5);
   public static final int DEFAULT_WAL_SEGMENT_BYTES = 64 << 20;

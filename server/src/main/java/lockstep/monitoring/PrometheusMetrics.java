@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
+import lockstep.admin.NodeRelease;
 import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
@@ -70,6 +71,7 @@ final class PrometheusMetrics {
           certificateExpiry.getEpochSecond());
     }
     if (view != null) {
+      scrape.addVersions(view);
       scrape.addReplication(view);
       scrape.addState(view);
       scrape.addResources(view);
@@ -82,6 +84,39 @@ final class PrometheusMetrics {
       throw new UncheckedIOException(impossible);
     }
     return output.toByteArray();
+  }
+
+  private void addVersions(NodeView view) {
+    NodeRelease release = view.status().release();
+    addGauge(
+        "cluster_version",
+        "The version that the cluster speaks and writes.",
+        view.descriptor().version());
+    metrics.add(
+        GaugeSnapshot.builder()
+            .name(PREFIX + "server_version")
+            .help("The newest version that this server's release supports.")
+            .dataPoint(createPoint("release", release.name(), release.versions().newest()))
+            .build());
+    GaugeSnapshot.Builder clients =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "client_connections_by_version")
+            .help("Client connections, by the newest version that the client supports.");
+    release
+        .clientCounts()
+        .forEach(
+            count ->
+                clients.dataPoint(
+                    createPoint(
+                        "version", Integer.toString(count.version()), count.connectionCount())));
+    metrics.add(clients.build());
+  }
+
+  private static GaugeDataPointSnapshot createPoint(String label, String labelValue, long value) {
+    return GaugeDataPointSnapshot.builder()
+        .labels(Labels.of(label, labelValue))
+        .value((double) value)
+        .build();
   }
 
   private void addReplication(NodeView view) {
@@ -214,12 +249,9 @@ final class PrometheusMetrics {
       String name, String help, String label, E[] constants, ToLongFunction<E> value) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
     for (E constant : constants) {
-      Labels labels = Labels.of(label, constant.name().toLowerCase(Locale.ROOT));
       gauge.dataPoint(
-          GaugeDataPointSnapshot.builder()
-              .labels(labels)
-              .value((double) value.applyAsLong(constant))
-              .build());
+          createPoint(
+              label, constant.name().toLowerCase(Locale.ROOT), value.applyAsLong(constant)));
     }
     metrics.add(gauge.build());
   }

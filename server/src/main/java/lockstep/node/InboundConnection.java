@@ -10,15 +10,16 @@ import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.Peer;
+import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
 import lockstep.peer.Tunnel;
 import lockstep.protocol.Authorization;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
+import lockstep.wire.VersionRange;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class InboundConnection implements ConnectionHandler {
 
   private @Nullable Connection connection;
   private InboundSession session = this::handleHandshake;
+  private Runnable onClose = () -> {};
   private boolean hasHandshake;
   private boolean isAccepted;
   private boolean isClosed;
@@ -85,24 +87,26 @@ final class InboundConnection implements ConnectionHandler {
   @Override
   public void handleClose(String reason) {
     isClosed = true;
-
+    onClose.run();
     session.handleClose();
     session = frame -> {};
   }
 
   private void handleHandshake(WireReader frame) {
     hasHandshake = true;
-    int version = new WireReader(frame.getBuffer()).readVarInt();
-    if (version != Limits.PROTOCOL_VERSION) {
-      refuse(
-          "protocol version "
-              + version
-              + " is not supported; this server speaks version "
-              + Limits.PROTOCOL_VERSION);
+    // Older protocols have another layout after the first field.
+    int newestVersion = new WireReader(frame.getBuffer()).readVarInt();
+    if (newestVersion < node.getOptions().versions().oldest()) {
+      refuseVersions(new VersionRange(newestVersion, newestVersion), node.getOptions().versions());
       return;
     }
     Handshake handshake = Handshake.CODEC.read(frame);
     ClusterNode cluster = node.getCluster();
+    VersionRange versions = getAcceptedVersions(handshake.role(), cluster);
+    if (!versions.overlaps(handshake.getVersions())) {
+      refuseVersions(handshake.getVersions(), versions);
+      return;
+    }
     long clusterId =
         cluster == null ? 0 : cluster.getServices().directory().getDescriptor().clusterId();
     String roleRefusal =
@@ -122,11 +126,33 @@ final class InboundConnection implements ConnectionHandler {
     } else if (lane == ControlMessage.LANE) {
       refuse("lane " + lane + " is reserved for servers; clients use lanes 1 to 255");
     } else {
-      admitClient(cluster);
+      admitClient(cluster, newestVersion);
     }
   }
 
-  private void admitClient(ClusterNode cluster) {
+  private VersionRange getAcceptedVersions(Handshake.Role role, @Nullable ClusterNode cluster) {
+    VersionRange supported = node.getOptions().versions();
+    if (cluster == null) {
+      return supported;
+    }
+    PeerDirectory directory = cluster.getServices().directory();
+    return switch (role) {
+      case NODE -> directory.getPeerVersions();
+      // Any node may get a client's messages.
+      case CLIENT -> new VersionRange(supported.oldest(), directory.getDescriptor().version());
+      case ADMINISTRATOR, MONITOR -> supported;
+    };
+  }
+
+  private void refuseVersions(VersionRange offered, VersionRange accepted) {
+    refuse(
+        "protocol version "
+            + offered
+            + " is not supported; this server speaks version "
+            + accepted);
+  }
+
+  private void admitClient(ClusterNode cluster, int version) {
     String refusal =
         cluster
             .getNetworkLoop()
@@ -138,6 +164,8 @@ final class InboundConnection implements ConnectionHandler {
     }
     accept();
     session = cluster.getNetworkLoop().openClientSession(getConnection());
+    cluster.countClient(version, 1);
+    onClose = () -> cluster.countClient(version, -1);
   }
 
   private void handlePeerHello(PeerHello hello) {

@@ -2,7 +2,6 @@ package lockstep.peer;
 
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.transport.Address;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
@@ -81,8 +80,7 @@ final class PeerConnection implements ConnectionHandler {
   static void sendGreeting(Connection opened, PeerHello hello) {
     long clusterId = hello.descriptor().clusterId();
     byte[] handshake =
-        Handshake.CODEC.encode(
-            new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.NODE, clusterId));
+        Handshake.CODEC.encode(new Handshake(hello.versions(), Handshake.Role.NODE, clusterId));
     opened.send(handshake, handshake.length);
     byte[] encodedHello = PeerHello.CODEC.encode(hello);
     opened.send(encodedHello, encodedHello.length);

@@ -12,11 +12,13 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.memory.ResourcePressure;
 import lockstep.transport.Address;
+import lockstep.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** This node and the others of its cluster. The control loop writes; any thread reads. */
 public final class PeerDirectory {
   private final String clusterName;
+  private final int newestVersion;
   private final PeerHello.Boot boot;
   private final Map<Integer, Long> lastLongCallNanosByNode = new ConcurrentHashMap<>();
 
@@ -28,7 +30,9 @@ public final class PeerDirectory {
 
   private volatile @Nullable ResourcePressure pressure;
 
-  public PeerDirectory(String clusterName, PeerHello.Boot boot, ClusterDescriptor descriptor) {
+  public PeerDirectory(
+      String clusterName, int newestVersion, PeerHello.Boot boot, ClusterDescriptor descriptor) {
+    this.newestVersion = newestVersion;
     this.clusterName = clusterName;
     this.boot = boot;
     this.descriptor = descriptor;
@@ -50,6 +54,11 @@ public final class PeerDirectory {
 
   public ClusterDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** Returns the versions in which this node can talk to a peer. */
+  public VersionRange getPeerVersions() {
+    return new VersionRange(descriptor.version(), newestVersion);
   }
 
   /** Replaces the descriptor. Peers whose address is unchanged keep their state. */
@@ -172,6 +181,7 @@ public final class PeerDirectory {
   }
 
   PeerHello createHello(int targetNodeId) {
-    return new PeerHello(clusterName, descriptor, targetNodeId, boot, PeerHello.Path.DIRECT);
+    return new PeerHello(
+        clusterName, getPeerVersions(), descriptor, targetNodeId, boot, PeerHello.Path.DIRECT);
   }
 }

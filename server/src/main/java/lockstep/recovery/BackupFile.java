@@ -29,11 +29,13 @@ import org.slf4j.LoggerFactory;
  * A {@link BackupArchive} whose content has been verified.
  *
  * @param fingerprint a hash of the manifest, which names the cluster and the time
+ * @param version the highest format version of any shard
  */
 public record BackupFile(
     Path path,
     int shardCount,
     int fingerprint,
+    int version,
     BackupDecisions decisions,
     List<Long> heapBytesByShard) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
@@ -53,14 +55,15 @@ public record BackupFile(
               manifest.load(input);
               return parseShardCount(manifest);
             });
-    BackupFile file =
-        new BackupFile(
-            path, shardCount, manifest.hashCode(), new BackupDecisions(), new ArrayList<>());
+    BackupDecisions decisions = new BackupDecisions();
+    List<Long> heapBytesByShard = new ArrayList<>();
+    int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      ShardState state = file.readState(shard);
-      file.decisions.addOutboxes(state);
-      file.heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
+      ShardState state = readState(path, shard, shardCount);
+      version = Math.max(version, state.version);
+      decisions.addOutboxes(state);
+      heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
       progress.countShard();
     }
     LOGGER.info(
@@ -68,7 +71,8 @@ public record BackupFile(
         path,
         manifest.getProperty("cluster-id"),
         manifest.getProperty("time"));
-    return file;
+    return new BackupFile(
+        path, shardCount, manifest.hashCode(), version, decisions, heapBytesByShard);
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {
@@ -85,6 +89,10 @@ public record BackupFile(
 
   /** Loads the state of {@code shard}, in the current format. */
   public ShardState readState(int shard) throws IOException {
+    return readState(path, shard, shardCount);
+  }
+
+  private static ShardState readState(Path path, int shard, int shardCount) throws IOException {
     return readEntry(
         path,
         BackupArchive.getEntryName(shard),

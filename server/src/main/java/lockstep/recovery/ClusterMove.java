@@ -31,7 +31,7 @@ public final class ClusterMove {
     try (FileDisk disk = FileDisk.open(directory)) {
       DirectoryAdoption adoption = DirectoryAdoption.prepare(disk);
       ClusterDescriptor descriptor =
-          changeAddresses(ClusterDescriptor.CODEC.decode(adoption.getDescriptor()), addresses);
+          changeAddresses(ClusterDescriptor.decodeStored(adoption.getDescriptor()), addresses);
       try (InactiveStorage storage = adoption.openStorage()) {
         // Throws if a shard's log does not fit its snapshot.
         WalReplay replay = new WalReplay();

@@ -58,7 +58,13 @@ public final class ClusterRestore {
             planned.shardCount(),
             planned.replicaCount(),
             planned.founders(),
-            planned.nodes());
+            planned.nodes(),
+            planned.version());
+    if (backup.version() > descriptor.version()) {
+      throw new IOException(
+          "the backup has format version %d, and a server supports at most version %d: upgrade the servers first"
+              .formatted(backup.version(), descriptor.version()));
+    }
     Map<Integer, AdminConnection> connections = new TreeMap<>();
     try {
       for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {

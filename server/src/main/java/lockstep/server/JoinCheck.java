@@ -29,7 +29,7 @@ final class JoinCheck {
     if (stored == null) {
       return;
     }
-    ClusterDescriptor descriptor = ClusterDescriptor.CODEC.decode(stored.descriptor());
+    ClusterDescriptor descriptor = ClusterDescriptor.decodeStored(stored.descriptor());
     List<String> refusals = findRefusals(nodeId, descriptor, network);
     if (!refusals.isEmpty()
         && (stored.hasOlderFormat()

@@ -21,6 +21,7 @@ import lockstep.time.Timeouts;
 import lockstep.transport.Address;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyNetwork;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** The validated settings of one server. docs/configuration.md describes each key. */
@@ -127,7 +128,8 @@ public record ServerConfiguration(
             Setting.MAX_DIRECT_CLIENTS,
             createIntParser(0, 1_000_000),
             NodeOptions.DEFAULT_MAX_DIRECT_CLIENTS),
-        parseResourceLimits(file, heapBytes));
+        parseResourceLimits(file, heapBytes),
+        FormatVersion.SUPPORTED);
   }
 
   private static ResourceLimits parseResourceLimits(ConfigurationFile file, long heapBytes)

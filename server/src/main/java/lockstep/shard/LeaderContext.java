@@ -20,6 +20,9 @@ public interface LeaderContext {
   /** Returns the Raft term, which no other leader of this shard has. */
   long getTerm();
 
+  /** Returns the version that every node is known to support for good. */
+  int getClusterVersion();
+
   /** Returns the index that the open entry will have. */
   long getOpenEntryIndex();
 

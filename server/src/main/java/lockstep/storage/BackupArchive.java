@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import lockstep.wire.FormatVersion;
 
 /** Writes the ZIP archive of a backup: {@value #MANIFEST_ENTRY} and one snapshot per shard. */
 public final class BackupArchive extends ZipOutputStream {
@@ -28,7 +27,7 @@ public final class BackupArchive extends ZipOutputStream {
     String manifest =
         String.join(
             "\n",
-            VERSION_KEY + "=" + FormatVersion.CURRENT,
+            VERSION_KEY + "=" + DiskFormat.VERSION,
             SHARD_COUNT_KEY + "=" + shardCount,
             "cluster-id=" + Long.toHexString(clusterId),
             "time=" + time,

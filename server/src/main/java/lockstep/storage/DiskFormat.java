@@ -5,7 +5,8 @@ import lockstep.wire.FormatVersion;
 
 /** What the formats of all files share. */
 final class DiskFormat {
-  static final int VERSION = FormatVersion.CURRENT;
+  /** The layout of files is that of the oldest version, so that a server can be rolled back. */
+  static final int VERSION = FormatVersion.SUPPORTED.oldest();
 
   private DiskFormat() {}
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 record FileNames(long incarnation) {
   static final String METADATA = "node.meta";
   static final String STOP_TOKEN = "stop-token";
+  static final String VERSION_PROMISE = "min-version";
 
   /** An empty file that makes the next start ignore its host marker and stop token. */
   static final String ADOPTED = "adopted";

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminRequest;
+import lockstep.admin.NodeRelease;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
@@ -28,6 +29,7 @@ import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
 import lockstep.transport.Network;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -234,7 +236,8 @@ class ForceOutcomeTest {
               1,
               1,
               List.of(new ClusterDescriptor.Founder(0, 1, "zone")),
-              List.of(new ClusterDescriptor.NodeDescriptor(0, address, "zone")));
+              List.of(new ClusterDescriptor.NodeDescriptor(0, address, "zone")),
+              FormatVersion.SUPPORTED.newest());
     }
 
     private AdminReply createReply(AdminRequest request) {
@@ -245,7 +248,19 @@ class ForceOutcomeTest {
         var replica =
             new AdminReply.ReplicaStatus(0, role, term, 1, 1, 1, List.of(), List.of(), false, null);
         return new AdminReply.NodeStatus(
-            0, 1, "zone", descriptor, 0, List.of(), List.of(replica), null);
+            0,
+            1,
+            "zone",
+            new NodeRelease(
+                FormatVersion.getRelease(),
+                FormatVersion.SUPPORTED,
+                FormatVersion.SUPPORTED.newest(),
+                List.of()),
+            descriptor,
+            0,
+            List.of(),
+            List.of(replica),
+            null);
       } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {
         return new AdminReply.Survivors(survivors, 0, List.of(), List.of());
       }

@@ -44,7 +44,7 @@ class FormatFixtureTest {
   @BeforeAll
   static void regenerateOnRequest() throws Exception {
     if (Boolean.getBoolean("regenerateFixture")) {
-      FormatFixture.writeFixture(getFixturePath(FormatVersion.CURRENT));
+      FormatFixture.writeFixture(getFixturePath(FormatVersion.SUPPORTED.newest()));
     }
   }
 
@@ -164,7 +164,7 @@ class FormatFixtureTest {
     extractFixture(1);
     Path node = directory.resolve("node-0");
     byte[] content = Files.readAllBytes(node.resolve("node.meta"));
-    content[0] = FormatVersion.CURRENT + 1;
+    content[0] = (byte) (FormatVersion.SUPPORTED.newest() + 1);
     CRC32C checksum = new CRC32C();
     checksum.update(content, 0, content.length - Long.BYTES);
     WireWriter writer = new WireWriter();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.raft.Member;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -16,7 +17,8 @@ class PlacementTest {
         IntStream.range(0, nodeCount)
             .mapToObj(node -> new Founder(node, 1, "zone-" + node % zoneCount))
             .toList();
-    ClusterDescriptor descriptor = new ClusterDescriptor(1, 60, 3, founders, List.of());
+    ClusterDescriptor descriptor =
+        new ClusterDescriptor(1, 60, 3, founders, List.of(), FormatVersion.SUPPORTED.newest());
     return IntStream.range(0, 60)
         .mapToObj(
             shard ->

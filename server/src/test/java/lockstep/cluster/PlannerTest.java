@@ -21,6 +21,7 @@ import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +49,9 @@ class PlannerTest {
     IntStream.range(0, nodeCount).forEach(node -> addNode("zone-" + node % zoneCount));
     List<Founder> founders =
         nodes.stream().map(node -> new Founder(node.nodeId(), 1, node.zone())).toList();
-    ClusterDescriptor descriptor = new ClusterDescriptor(1, SHARD_COUNT, 3, founders, List.of());
+    ClusterDescriptor descriptor =
+        new ClusterDescriptor(
+            1, SHARD_COUNT, 3, founders, List.of(), FormatVersion.SUPPORTED.newest());
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       Membership membership = Placement.getInitialMembership(descriptor, shard);
       routes.add(new Route(shard, 1, 0, membership.members().get(0).nodeId(), membership));

@@ -25,6 +25,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.ServerMessage;
 import lockstep.testing.TestCluster;
 import lockstep.transport.Address;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,7 +161,7 @@ class ClientMemoryTest {
       if (hasHandshake) {
         byte[] handshake =
             Handshake.CODEC.encode(
-                new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
+                new Handshake(FormatVersion.SUPPORTED, Handshake.Role.CLIENT, 0));
         output.writeInt(handshake.length);
         output.write(handshake);
       }

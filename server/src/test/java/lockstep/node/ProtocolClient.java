@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
 import lockstep.transport.Address;
 import lockstep.transport.Connection;
@@ -17,6 +16,7 @@ import lockstep.transport.ConnectionHandler;
 import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
 
@@ -37,7 +37,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     this.loop = loop;
     new NettyNetwork().connect(address, 1, loop, this);
     byte[] frame =
-        Handshake.CODEC.encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0));
+        Handshake.CODEC.encode(new Handshake(FormatVersion.SUPPORTED, Handshake.Role.CLIENT, 0));
     getConnection().send(frame, frame.length);
   }
 

@@ -16,6 +16,7 @@ import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
+import lockstep.wire.FormatVersion;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
 final class TestShard implements LeaderContext {
@@ -188,6 +189,11 @@ final class TestShard implements LeaderContext {
   public void sendToShard(int shard, LinkMessage message) {
     assertThat(shard).isNotEqualTo(index);
     heldOutputs.add(() -> fixture.sendMessage(index, shard, message));
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return FormatVersion.SUPPORTED.oldest();
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.util.Objects;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
@@ -13,6 +12,7 @@ import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +110,7 @@ public final class ServerConnection implements ConnectionHandler {
     window = new FrameWindow(loop, opened);
     byte[] frame =
         Handshake.CODEC.encode(
-            new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, expectedClusterId));
+            new Handshake(FormatVersion.SUPPORTED, Handshake.Role.CLIENT, expectedClusterId));
     opened.send(frame, frame.length);
   }
 

@@ -28,6 +28,8 @@ import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.transport.Address;
+import lockstep.wire.FormatVersion;
+import lockstep.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** The servers of a simulation, as an operator sees them. */
@@ -52,6 +54,7 @@ public final class SimulatedCluster {
   private final AdminClient admin;
   private final ReplicaComparator comparator = new ReplicaComparator();
   private int hostCount;
+  private int releaseVersion = FormatVersion.SUPPORTED.oldest();
   private int lastEpoch;
 
   /** Creates stopped servers. Each wait of this class fails after {@code progressTimeout}. */
@@ -107,12 +110,24 @@ public final class SimulatedCluster {
             profile.minWalBytes(),
             profile.logCacheBytes(),
             profile.maxDirectClients(),
-            ResourceLimits.createDefaults(heapBytes));
+            ResourceLimits.createDefaults(heapBytes),
+            new VersionRange(FormatVersion.SUPPORTED.oldest(), releaseVersion));
     SimulatedServer server =
         new SimulatedServer(scheduler, network, profile, comparator, options, customMachines);
     servers.add(server);
     addresses.add(options.listenAddress());
     return server;
+  }
+
+  /** Returns the newest version of the release that an operator installs on new servers. */
+  public int getReleaseVersion() {
+    return releaseVersion;
+  }
+
+  /** Installs the release of {@code version} on all servers, for their next start. */
+  public void installRelease(int version) {
+    releaseVersion = version;
+    servers.forEach(server -> server.setNewestVersion(version));
   }
 
   /** Leaves {@code server} out of all later requests and checks. */
@@ -180,7 +195,8 @@ public final class SimulatedCluster {
                 node ->
                     new ClusterDescriptor.NodeDescriptor(
                         node.nodeId(), addresses.get(node.nodeId()), node.zone()))
-            .toList());
+            .toList(),
+        releaseVersion);
   }
 
   private void interruptCreation(SimulatedServer server) {

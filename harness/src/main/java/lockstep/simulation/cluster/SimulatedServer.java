@@ -34,6 +34,8 @@ import lockstep.simulation.environment.SimulatedTmpfs;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.workload.ProgramEvaluator;
 import lockstep.transport.EventLoop;
+import lockstep.wire.FormatVersion;
+import lockstep.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a production {@link Node}, and restarts it after a failed disk call. */
@@ -114,6 +116,15 @@ public final class SimulatedServer {
 
   /** Sets the limits of the next process. */
   public void setLimits(ResourceLimits limits) {
+    changeOptions(limits, options.versions());
+  }
+
+  /** Sets the release of the next process. */
+  public void setNewestVersion(int version) {
+    changeOptions(options.limits(), new VersionRange(options.versions().oldest(), version));
+  }
+
+  private void changeOptions(ResourceLimits limits, VersionRange versions) {
     options =
         new NodeOptions(
             options.clusterName(),
@@ -126,7 +137,8 @@ public final class SimulatedServer {
             options.minWalBytes(),
             options.logCacheBytes(),
             options.maxDirectClients(),
-            limits);
+            limits,
+            versions);
   }
 
   /** Returns the estimated heap of all replicas at the last tick. */
@@ -245,6 +257,21 @@ public final class SimulatedServer {
     isDamaged = false;
   }
 
+  /** Only a server whose disk was damaged may first start, and then find its release too old. */
+  private boolean isVersionRefusal(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return message.startsWith("`lockstep upgrade finalize` has raised")
+        || (isDamaged && message.startsWith("the cluster needs version"));
+  }
+
+  /** Returns the format version of each replica's state. */
+  public List<Integer> listStateVersions() {
+    List<Integer> versions = new ArrayList<>();
+    stateMachines.forEach(
+        (shard, stateMachine) -> versions.add(stateMachine.readVersion(profile.shardCount())));
+    return versions;
+  }
+
   private void killProcess() {
     if (process != null) {
       process.kill();
@@ -340,6 +367,11 @@ public final class SimulatedServer {
       }
       scheduler.trace(host, "halts:", cause);
       if (SimulatedDisk.isInjected(cause)) {
+        restartProcess(MAX_RESTART_DELAY);
+      } else if (options.versions().newest() < FormatVersion.SUPPORTED.newest()
+          && isVersionRefusal(cause)) {
+        // The operator rolls the server forward again.
+        setNewestVersion(FormatVersion.SUPPORTED.newest());
         restartProcess(MAX_RESTART_DELAY);
       } else {
         scheduler.fail(new SimulationFailure(host + " halted because of " + cause, cause));

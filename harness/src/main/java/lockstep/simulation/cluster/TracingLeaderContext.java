@@ -62,6 +62,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public int getClusterVersion() {
+    return delegate.getClusterVersion();
+  }
+
+  @Override
   public long getTerm() {
     return delegate.getTerm();
   }

@@ -13,11 +13,15 @@ import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.workload.SimulatedWorkload;
+import lockstep.wire.FormatVersion;
 
 /** Injects overlapping faults at random, and runs the commands of an operator among them. */
 public final class FaultInjector {
   /** The probability of each further change of membership or forced recovery. */
   private static final double COMMAND_PROBABILITY = 0.25;
+
+  /** Applies only to a release that supports two versions. */
+  private static final double UPGRADE_PROBABILITY = 0.7;
 
   private final Scheduler scheduler;
   private final FaultContext context;
@@ -57,6 +61,10 @@ public final class FaultInjector {
    */
   public void runWithFaults() {
     injectRandomFaults(scheduler.drawLogUniform(2 * SECOND, 10 * SECOND));
+    if (context.cluster.getReleaseVersion() < FormatVersion.SUPPORTED.newest()
+        && scheduler.drawBoolean(UPGRADE_PROBABILITY)) {
+      new RollingUpgrade(context, commands, mix, this::injectRandomFaults).runUpgrade();
+    }
     while (scheduler.drawBoolean(COMMAND_PROBABILITY)) {
       if (scheduler.drawBoolean(0.5)) {
         new MembershipChanges(context, diskFaults, commands, mix).changeServers();

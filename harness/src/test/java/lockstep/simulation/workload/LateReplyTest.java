@@ -10,7 +10,6 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 import lockstep.simulation.cluster.SimulatedServer;
@@ -18,6 +17,7 @@ import lockstep.simulation.environment.Socket;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +37,7 @@ class LateReplyTest {
     public void handleOpen(Connection opened) {
       connection = opened;
       sendFrame(
-          Handshake.CODEC.encode(new Handshake(Limits.PROTOCOL_VERSION, Handshake.Role.CLIENT, 0)));
+          Handshake.CODEC.encode(new Handshake(FormatVersion.SUPPORTED, Handshake.Role.CLIENT, 0)));
     }
 
     @Override

@@ -18,11 +18,11 @@ import lockstep.peer.DataConnections;
 import lockstep.peer.PeerHello;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Socket;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,6 +158,7 @@ class PeerConnectionsTest {
             PeerHello hello =
                 new PeerHello(
                     "simulation",
+                    FormatVersion.SUPPORTED,
                     descriptor,
                     0,
                     new PeerHello.Boot(2, 1, 1, 1),
@@ -165,7 +166,7 @@ class PeerConnectionsTest {
             List.of(
                     Handshake.CODEC.encode(
                         new Handshake(
-                            Limits.PROTOCOL_VERSION, Handshake.Role.NODE, descriptor.clusterId())),
+                            FormatVersion.SUPPORTED, Handshake.Role.NODE, descriptor.clusterId())),
                     PeerHello.CODEC.encode(hello),
                     ControlMessage.CODEC.encode(new ControlMessage.Routes(routes)))
                 .forEach(frame -> connection.send(frame, frame.length));

@@ -8,10 +8,10 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
-import lockstep.protocol.Limits;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that carries one request at a time. Runs on one event loop. */
@@ -34,7 +34,7 @@ public final class AdminExchange implements ConnectionHandler {
 
   /** A {@code clusterId} of 0 accepts a server of any cluster. */
   AdminExchange(Handshake.Role role, long clusterId) {
-    handshake = new Handshake(Limits.PROTOCOL_VERSION, role, clusterId);
+    handshake = new Handshake(FormatVersion.SUPPORTED, role, clusterId);
   }
 
   boolean isClosed() {

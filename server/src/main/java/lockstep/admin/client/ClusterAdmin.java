@@ -52,7 +52,7 @@ public final class ClusterAdmin implements Closeable {
                 + statuses.keySet()
                 + " belong to different clusters: list the servers of one cluster");
       }
-      return descriptors.stream().reduce((merged, next) -> merged.merge(next.nodes()));
+      return descriptors.stream().reduce((merged, next) -> merged.merge(next));
     }
   }
 
@@ -124,7 +124,7 @@ public final class ClusterAdmin implements Closeable {
       for (NodeStatus answer : answers.values()) {
         if (answer.descriptor() != null
             && answer.descriptor().clusterId() == descriptor.clusterId()) {
-          descriptor = descriptor.merge(answer.descriptor().nodes());
+          descriptor = descriptor.merge(answer.descriptor());
         }
       }
     }

@@ -113,7 +113,11 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Objects.requireNonNullElse(replicaCount, Math.min(DEFAULT_REPLICA_COUNT, nodes.size())),
         founders,
-        nodes);
+        nodes,
+        survey.statuses().values().stream()
+            .mapToInt(status -> status.release().versions().newest())
+            .min()
+            .orElseThrow());
   }
 
   static List<Map.Entry<Address, NodeStatus>> sortByNodeId(ClusterAdmin.Survey survey) {

@@ -206,6 +206,12 @@ final class ProblemFinder {
           "Its replicas keep them and take no part: see \"Diverged replicas\" in docs/recovery.md.");
     }
     NodeStatus answer = status.nodeStatuses().get(nodeId);
+    if (answer != null && answer.release().versions().newest() < status.descriptor().version()) {
+      addWarning(
+          "Node %d runs release %s, which lacks the cluster's version %d, so its peers refuse it."
+              .formatted(nodeId, answer.release().name(), status.descriptor().version()),
+          "Start it with the release of the other servers.");
+    }
     if (answer != null && answer.health() != null && answer.health().unchosenFileCount() > 0) {
       addWarning(
           "Node %d has committed writes from before a `force`, which the shards may lack, in %d files named unchosen-*."

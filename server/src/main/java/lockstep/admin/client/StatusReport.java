@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import lockstep.admin.AdminReply.NodeStatus;
+import lockstep.admin.NodeRelease;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.memory.ResourcePressure;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record StatusReport(
     boolean healthy,
     String clusterId,
+    int version,
     List<Problem> problems,
     List<Node> nodes,
     List<Shard> shards,
@@ -35,7 +37,8 @@ public record StatusReport(
       List<Integer> divergedShards,
       long replicaCount,
       long leaderCount,
-      @Nullable Long walBytes) {}
+      @Nullable Long walBytes,
+      @Nullable NodeRelease release) {}
 
   public record Shard(
       int id,
@@ -60,6 +63,7 @@ public record StatusReport(
             && status.acceptsWrites()
             && problems.stream().noneMatch(Problem::isOutage),
         HexFormat.of().toHexDigits(status.descriptor().clusterId()),
+        status.descriptor().version(),
         problems,
         status.descriptor().getCurrentNodes().stream()
             .map(node -> createNode(node, status))
@@ -83,7 +87,8 @@ public record StatusReport(
         status.findDivergedShards(nodeId),
         status.shards().stream().filter(shard -> shard.replicas().contains(nodeId)).count(),
         status.shards().stream().filter(shard -> Objects.equals(shard.leader(), nodeId)).count(),
-        answer == null ? null : answer.walBytes());
+        answer == null ? null : answer.walBytes(),
+        answer == null ? null : answer.release());
   }
 
   private static Shard createShard(ClusterStatus.Shard shard, ClusterStatus status) {

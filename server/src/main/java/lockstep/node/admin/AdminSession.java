@@ -1,8 +1,11 @@
 package lockstep.node.admin;
 
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
+import lockstep.cluster.ClusterDescriptor;
 import lockstep.exchange.InboundSession;
 import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;
@@ -38,9 +41,9 @@ public final class AdminSession implements InboundSession {
     if (role != Handshake.Role.ADMINISTRATOR && !request.isMonitoring()) {
       sendOutcome(request.getClass().getSimpleName() + " needs the role administrator");
     } else if (request instanceof AdminRequest.CreateCluster create) {
-      node.getEnvironment()
-          .controlLoop()
-          .execute(() -> sendOutcome(node.createCluster(create.descriptor())));
+      executeOnControlLoop(() -> node.createCluster(create.descriptor()));
+    } else if (request instanceof AdminRequest.PromiseVersion promise) {
+      executeOnControlLoop(() -> node.promiseVersion(promise.version()));
     } else if (request instanceof AdminRequest.GetStatus) {
       StatusCollector.collectStatus(node, this::send);
     } else if (request instanceof AdminRequest.Recover recover) {
@@ -49,13 +52,9 @@ public final class AdminSession implements InboundSession {
     } else if (cluster == null) {
       sendOutcome(node.describeMissingCluster());
     } else if (request instanceof AdminRequest.UpdateNode update) {
-      node.getEnvironment()
-          .controlLoop()
-          .execute(
-              () -> {
-                cluster.getControl().mergeNodes(List.of(update.node()));
-                sendOutcome(null);
-              });
+      changeDescriptor(cluster, descriptor -> descriptor.merge(List.of(update.node())));
+    } else if (request instanceof AdminRequest.RaiseVersion raise) {
+      changeDescriptor(cluster, descriptor -> descriptor.raiseVersion(raise.version()));
     } else if (request instanceof AdminRequest.GetCounters) {
       ActivityCollector.collectCounters(node, cluster, this::send);
     } else if (request instanceof AdminRequest.GetRankings rankings) {
@@ -70,6 +69,16 @@ public final class AdminSession implements InboundSession {
           .executeOnHost(
               transfer.shard(), host -> transferLeadership(host, transfer.targetNodeId()));
     }
+  }
+
+  private void changeDescriptor(ClusterNode cluster, UnaryOperator<ClusterDescriptor> change) {
+    executeOnControlLoop(
+        () -> node.joinCluster(change.apply(cluster.getServices().directory().getDescriptor())));
+  }
+
+  /** Answers with the refusal that {@code task} returns, if any. */
+  private void executeOnControlLoop(Supplier<@Nullable String> task) {
+    node.getEnvironment().controlLoop().execute(() -> sendOutcome(task.get()));
   }
 
   private void transferLeadership(ShardHost host, int targetNodeId) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
+import lockstep.admin.NodeRelease;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.control.ResourceMonitor;
@@ -23,6 +24,7 @@ import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
 import lockstep.replica.leader.Leadership;
 import lockstep.storage.WriteAheadLog;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one {@link NodeStatus} from all the shard loops of a node. */
@@ -79,6 +81,11 @@ public final class StatusCollector {
             node.getOptions().nodeId(),
             node.getStorage().getIncarnation(),
             node.getOptions().zone(),
+            new NodeRelease(
+                FormatVersion.getRelease(),
+                node.getOptions().versions(),
+                node.getPromise().getVersion(),
+                cluster == null ? List.of() : cluster.listClientCounts()),
             cluster == null ? null : cluster.getServices().directory().getDescriptor(),
             wal.getEndPosition() - wal.getStartPosition(),
             cluster == null

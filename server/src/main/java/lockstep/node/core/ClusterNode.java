@@ -2,6 +2,9 @@ package lockstep.node.core;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import lockstep.admin.NodeRelease;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
@@ -39,6 +42,7 @@ public final class ClusterNode {
   private final ShardLoops shards;
   private final ControlPlane control;
   private final PeerPositions positions = new PeerPositions();
+  private final Map<Integer, Integer> clientCountsByVersion = new ConcurrentSkipListMap<>();
 
   ClusterNode(
       NodeOptions options,
@@ -47,6 +51,7 @@ public final class ClusterNode {
       RestartProver prover,
       NodeLifecycle lifecycle,
       ClusterDescriptor descriptor,
+      Consumer<ClusterDescriptor> onDescriptor,
       Map<Integer, EntryId> quarantinedCommits) {
     Boot boot =
         new Boot(
@@ -54,7 +59,8 @@ public final class ClusterNode {
             storage.getIncarnation(),
             storage.getBootCounter(),
             storage.getBootId());
-    PeerDirectory directory = new PeerDirectory(options.clusterName(), boot, descriptor);
+    PeerDirectory directory =
+        new PeerDirectory(options.clusterName(), options.versions().newest(), boot, descriptor);
     RoutingTable routes = new RoutingTable(descriptor);
     WriteAdmission admission =
         new WriteAdmission(
@@ -83,7 +89,7 @@ public final class ClusterNode {
     networkLoop =
         new NetworkLoop(services, positions, shard -> getShards().getOwner(shard).getIndex());
     shards = new ShardLoops(services, networkLoop.getExchange());
-    control = new ControlPlane(shards, networkLoop, storage, services);
+    control = new ControlPlane(shards, networkLoop, storage, services, onDescriptor);
   }
 
   public void start(List<RecoveredShard> recovered) {
@@ -113,6 +119,19 @@ public final class ClusterNode {
 
   public ControlPlane getControl() {
     return control;
+  }
+
+  /** Counts a client connection that opens (1) or closes (-1), by the client's newest version. */
+  public void countClient(int version, int change) {
+    clientCountsByVersion.merge(version, change, Integer::sum);
+  }
+
+  /** Thread-safe. */
+  public List<NodeRelease.ClientCount> listClientCounts() {
+    return clientCountsByVersion.entrySet().stream()
+        .filter(entry -> entry.getValue() > 0)
+        .map(entry -> new NodeRelease.ClientCount(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   public InboundSession openControlSession(Connection connection, PeerHello hello) {

@@ -3,6 +3,7 @@ package lockstep.node.core;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.environment.NodeEnvironment;
@@ -17,7 +18,9 @@ import lockstep.replica.wal.WalReplay;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.NodeStorage;
 import lockstep.storage.ProofStore;
+import lockstep.storage.VersionPromise;
 import lockstep.storage.WriteAheadLog;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,7 @@ public final class NodeCore {
   private final NodeOptions options;
   private final NodeEnvironment environment;
   private final NodeStorage storage;
+  private final VersionPromise promise;
   private final NodeLifecycle lifecycle;
   private Map<Integer, EntryId> quarantinedCommits = Map.of();
   private final AtomicReference<@Nullable ClusterNode> cluster = new AtomicReference<>();
@@ -42,6 +46,7 @@ public final class NodeCore {
       throws IOException {
     this.options = options;
     this.environment = environment;
+    promise = new VersionPromise(environment.disk(), options.versions().newest());
     storage =
         NodeStorage.open(
             environment.disk(),
@@ -70,6 +75,65 @@ public final class NodeCore {
 
   public NodeStorage getStorage() {
     return storage;
+  }
+
+  public VersionPromise getPromise() {
+    return promise;
+  }
+
+  /**
+   * Promises {@code version}; returns why that is impossible, or null. Runs on the control loop.
+   */
+  public @Nullable String promiseVersion(int version) {
+    if (version > options.versions().newest()) {
+      return describeUnsupportedVersion(version);
+    }
+    try {
+      promise.raiseVersion(version);
+      return null;
+    } catch (IOException e) {
+      return handleWriteFailure(e);
+    }
+  }
+
+  private String describeUnsupportedVersion(int version) {
+    return "the cluster needs version %d, and release %s of node %d supports version %s"
+        .formatted(version, FormatVersion.getRelease(), options.nodeId(), options.versions());
+  }
+
+  private String handleWriteFailure(IOException failure) {
+    lifecycle.handleIoFailure(failure);
+    return "node " + options.nodeId() + " cannot write its data directory: " + failure.getMessage();
+  }
+
+  /** Stores whatever is new in {@code other}, and passes it on. Runs on the control loop. */
+  private void mergeDescriptor(ClusterDescriptor other) {
+    ClusterNode current = Objects.requireNonNull(getCluster());
+    ClusterDescriptor known = current.getServices().directory().getDescriptor();
+    ClusterDescriptor merged = known.merge(other);
+    if (!merged.equals(known)) {
+      try {
+        saveDescriptor(merged);
+        current.getControl().publishDescriptor(merged);
+      } catch (IOException e) {
+        lifecycle.handleIoFailure(e);
+      }
+    }
+  }
+
+  private void saveDescriptor(ClusterDescriptor descriptor) throws IOException {
+    promiseClusterVersion(descriptor);
+    storage.saveDescriptor(ClusterDescriptor.CODEC.encode(descriptor));
+  }
+
+  /**
+   * A node has no promise if it joined, or lost its disk, after `upgrade finalize` asked for it.
+   */
+  private void promiseClusterVersion(ClusterDescriptor descriptor) throws IOException {
+    if (descriptor.version() > options.versions().newest()) {
+      throw new IOException(describeUnsupportedVersion(descriptor.version()));
+    }
+    promise.raiseVersion(descriptor.version());
   }
 
   public @Nullable ClusterNode getCluster() {
@@ -108,7 +172,7 @@ public final class NodeCore {
       if (clusterId != descriptor.clusterId()) {
         return "node %d already belongs to cluster %x".formatted(options.nodeId(), clusterId);
       }
-      current.getControl().mergeNodes(descriptor.nodes());
+      mergeDescriptor(descriptor);
       return null;
     }
     if (storage.hasOtherRestore(descriptor.clusterId())) {
@@ -119,13 +183,15 @@ public final class NodeCore {
     if (descriptor.findNode(options.nodeId()) == null) {
       return "the cluster has no node " + options.nodeId();
     }
+    if (descriptor.version() > options.versions().newest()) {
+      return describeUnsupportedVersion(descriptor.version());
+    }
     try {
-      storage.saveDescriptor(ClusterDescriptor.CODEC.encode(descriptor));
+      saveDescriptor(descriptor);
       startCluster(descriptor, new WalReplay());
       return null;
     } catch (IOException e) {
-      lifecycle.handleIoFailure(e);
-      return "node " + options.nodeId() + " cannot write its data directory: " + e.getMessage();
+      return handleWriteFailure(e);
     }
   }
 
@@ -134,7 +200,9 @@ public final class NodeCore {
     quarantinedCommits = QuarantinedReplica.readLastCommits(environment.disk());
     byte[] descriptor = storage.getDescriptor();
     if (descriptor != null) {
-      startCluster(ClusterDescriptor.CODEC.decode(descriptor), replay);
+      ClusterDescriptor stored = ClusterDescriptor.decodeStored(descriptor);
+      promiseClusterVersion(stored);
+      startCluster(stored, replay);
     } else if (!replay.isEmpty()) {
       throw new DamagedStorageException(
           "the log has records, but the cluster descriptor is missing");
@@ -154,7 +222,14 @@ public final class NodeCore {
                 storage, environment.disk(), environment.markers(), environment.random()));
     ClusterNode started =
         new ClusterNode(
-            options, environment, storage, prover, lifecycle, descriptor, quarantinedCommits);
+            options,
+            environment,
+            storage,
+            prover,
+            lifecycle,
+            descriptor,
+            this::mergeDescriptor,
+            quarantinedCommits);
     cluster.set(started);
     started.start(recovered);
     LOGGER.info(

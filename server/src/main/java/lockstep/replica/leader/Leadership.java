@@ -315,6 +315,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public int getClusterVersion() {
+    return context.getServices().directory().getDescriptor().version();
+  }
+
+  @Override
   public long getTerm() {
     return term;
   }

@@ -43,7 +43,6 @@ import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
-import lockstep.wire.FormatVersion;
 
 /** Creates the parts of a leader, each with the tables that it reads, and routes inputs to them. */
 public final class LeaderDispatcher implements ShardLeader {
@@ -173,7 +172,14 @@ public final class LeaderDispatcher implements ShardLeader {
 
   /** Marks where the current format starts in the log. It must precede the first input. */
   public void logFormatVersion() {
-    term.appendCommand(new Command.SetFormatVersion(FormatVersion.CURRENT));
+    term.appendCommand(new Command.SetFormatVersion(state.version));
+  }
+
+  /** Logs {@code version}, which the cluster must have reached, unless the shard has it. */
+  private void raiseVersion(int version) {
+    if (version > state.version) {
+      term.appendCommand(new Command.SetFormatVersion(version));
+    }
   }
 
   /** Takes over what the previous term left. It precedes the first input of any kind. */
@@ -285,6 +291,7 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public void handleTick() {
     startTerm();
+    raiseVersion(term.context.getClusterVersion());
     term.timers.runDueTimers();
     expiry.handleTick();
     delayTimer.handleTick();

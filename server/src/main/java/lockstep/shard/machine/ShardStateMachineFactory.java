@@ -47,6 +47,7 @@ public record ShardStateMachineFactory(ShardOptions options, Evaluator evaluator
       legacy.restoreTables(snapshot, formatVersion);
       return legacy;
     }
+    state.version = Math.max(state.version, formatVersion);
     state.restoreTables(snapshot);
     return null;
   }

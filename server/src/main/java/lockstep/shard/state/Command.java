@@ -246,9 +246,10 @@ public sealed interface Command {
   record SetFormatVersion(int version) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      if (version != FormatVersion.CURRENT) {
+      if (!FormatVersion.isReadable(version)) {
         throw new IllegalStateException(FormatVersion.describeUnreadable("the log", version));
       }
+      state.version = Math.max(state.version, version);
     }
   }
 

@@ -24,6 +24,10 @@ public final class ShardState {
 
   public final int shard;
   public final int shardCount;
+
+  /** The version whose rules and snapshot layout apply. See {@link Command.SetFormatVersion}. */
+  public int version = FormatVersion.SUPPORTED.oldest();
+
   public final SessionTable sessions = new SessionTable();
   public final BundleStore bundles = new BundleStore();
   public final ChannelTable channels = new ChannelTable(sessions);
@@ -56,7 +60,7 @@ public final class ShardState {
 
   public SnapshotWriter captureSnapshot() {
     SnapshotWriter snapshot = new SnapshotWriter();
-    snapshot.addHeader(FormatVersion.CURRENT, shard, shardCount);
+    snapshot.addHeader(version, shard, shardCount);
     sessions.capture(snapshot);
     bundles.capture(snapshot);
     objects.capture(snapshot);

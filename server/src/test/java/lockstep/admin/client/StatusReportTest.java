@@ -13,6 +13,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
+import lockstep.admin.NodeRelease;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
@@ -24,6 +25,7 @@ import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
 import lockstep.transport.Address;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +39,8 @@ class StatusReportTest {
           NODE_IDS.stream().map(id -> new Founder(id, 1, "zone")).toList(),
           NODE_IDS.stream()
               .map(id -> new NodeDescriptor(id, new Address("127.0.0.1", 7400 + id), "zone"))
-              .toList());
+              .toList(),
+          FormatVersion.SUPPORTED.newest());
 
   /** {@code roles} has the role of each node in the only shard, or null if the node is down. */
   private static StatusReport createReport(ReplicaRole... roles) {
@@ -69,6 +72,11 @@ class StatusReportTest {
         nodeId,
         1,
         "zone",
+        new NodeRelease(
+            FormatVersion.getRelease(),
+            FormatVersion.SUPPORTED,
+            FormatVersion.SUPPORTED.newest(),
+            List.of()),
         DESCRIPTOR,
         0,
         List.of(new Route(0, 1, 0, null, membership).toShardRoute()),

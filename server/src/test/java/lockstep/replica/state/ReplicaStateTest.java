@@ -28,6 +28,7 @@ import lockstep.shard.StateMachineFactory;
 import lockstep.storage.WriteAheadLog;
 import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,9 +56,27 @@ class ReplicaStateTest {
 
   private ReplicaContext createContext(long peakBytes) {
     ClusterDescriptor descriptor =
-        new ClusterDescriptor(1, 1, 1, List.of(new ClusterDescriptor.Founder(0, 1, "")), List.of());
+        new ClusterDescriptor(
+            1,
+            1,
+            1,
+            List.of(new ClusterDescriptor.Founder(0, 1, "")),
+            List.of(),
+            FormatVersion.SUPPORTED.newest());
     NodeOptions options =
-        new NodeOptions("test", 0, "", null, Timeouts.DEFAULTS, null, 0, 0, 0, 0, null);
+        new NodeOptions(
+            "test",
+            0,
+            "",
+            null,
+            Timeouts.DEFAULTS,
+            null,
+            0,
+            0,
+            0,
+            0,
+            null,
+            FormatVersion.SUPPORTED);
     StateMachineFactory factory =
         createProxy(
             StateMachineFactory.class, (proxy, method, arguments) -> createMachine(peakBytes));
@@ -79,7 +98,8 @@ class ReplicaStateTest {
             factory,
             null,
             null);
-    PeerDirectory directory = new PeerDirectory("test", new PeerHello.Boot(0, 1, 1, 1), descriptor);
+    PeerDirectory directory =
+        new PeerDirectory("test", descriptor.version(), new PeerHello.Boot(0, 1, 1, 1), descriptor);
     WriteAheadLog wal =
         createProxy(
             WriteAheadLog.class,

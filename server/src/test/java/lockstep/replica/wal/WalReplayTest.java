@@ -9,13 +9,20 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.raft.EntryId;
 import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 /** Replays the records that a crash can leave at each step of copying entries 1 to 3. */
 class WalReplayTest {
   private static final LogEntry ENTRY = new LogEntry(1, null, new byte[0]);
   private static final ClusterDescriptor DESCRIPTOR =
-      new ClusterDescriptor(1, 1, 1, List.of(new ClusterDescriptor.Founder(0, 1, "")), List.of());
+      new ClusterDescriptor(
+          1,
+          1,
+          1,
+          List.of(new ClusterDescriptor.Founder(0, 1, "")),
+          List.of(),
+          FormatVersion.SUPPORTED.newest());
 
   @Test
   void incompleteCopyHasNoEffect() throws IOException {
