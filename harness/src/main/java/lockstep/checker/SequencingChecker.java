@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class SequencingChecker {
   private record AttemptKey(int coordinator, long attemptId) {}
 
+  private record Move(ObjectName key, long moveId) {}
+
   private record Claim(AttemptKey attempt, int participant) {}
 
   /** What a participant had granted when the decision of an attempt arrived. */
@@ -45,6 +47,9 @@ public final class SequencingChecker {
 
   /** The grants that the restart of a link has ended. */
   private final Set<Claim> droppedClaims = new HashSet<>();
+
+  /** The restart of a link sends these again. */
+  private final Set<Move> sentReturns = new HashSet<>();
 
   private int abortCount;
 
@@ -85,12 +90,24 @@ public final class SequencingChecker {
                 .put(delivery.id().valueId(), ByteBuffer.wrap(delivery.value()));
           }
         });
+    // A key brings the position of its move from its previous owner.
+    lastPositions.clear();
+    state.links.setListener((link, command) -> readDeparture(command));
     Map<AttemptKey, Proposal> grants = new HashMap<>();
     for (ShardLog.Step step : log.steps()) {
       if (step instanceof ShardLog.LoggedCommand logged) {
         readCommand(log.shard(), logged.command(), grants);
       }
       step.applyTo(state);
+    }
+  }
+
+  private void readDeparture(LinkCommand command) {
+    if (command instanceof LinkCommand.Adopt adopt) {
+      useKey(adopt.key(), adopt.position());
+    } else if (command instanceof LinkCommand.Return returned
+        && sentReturns.add(new Move(returned.key(), returned.moveId()))) {
+      useKey(returned.key(), returned.position());
     }
   }
 
@@ -124,7 +141,11 @@ public final class SequencingChecker {
       if (!decisions.getOrDefault(key, Map.of()).containsKey(shard)) {
         readDecision(shard, key, replay.decision(), grants.remove(key));
       }
-    } else {
+    } else if (receive.command() instanceof LinkCommand.Adopt adopt) {
+      useKey(adopt.key(), adopt.position());
+    } else if (receive.command() instanceof LinkCommand.Return returned) {
+      lastPositions.merge(returned.key(), returned.position(), Math::max);
+    } else if (receive.command() instanceof LinkCommand.DropAttempts) {
       for (AttemptKey granted : List.copyOf(grants.keySet())) {
         if (granted.coordinator() == receive.source()) {
           grants.remove(granted);
@@ -138,18 +159,24 @@ public final class SequencingChecker {
       int shard, AttemptKey key, LinkCommand.Decision decision, @Nullable Proposal proposal) {
     if (decision.position() > 0) {
       require(proposal != null, "one position", "has no grant on shard " + shard, decision);
-      requireNonNull(proposal)
-          .footprint()
-          .keys()
-          .forEach(name -> useKey(name, decision.position()));
+      require(
+          requireNonNull(proposal)
+              .footprint()
+              .keys()
+              .containsAll(decision.apply().effects().listWrittenKeys()),
+          "own shards",
+          "writes a key that shard " + shard + " has not granted",
+          decision);
+      proposal.footprint().keys().forEach(name -> useKey(name, decision.position()));
       decisions
           .computeIfAbsent(key, unused -> new TreeMap<>())
           .put(shard, new Decision(decision.position(), proposal));
     }
   }
 
+  /** {@link OwnershipChecker} checks the objects, which can move. */
   private boolean isOwner(int shard, Footprint footprint) {
-    return new RoutedFootprint(footprint, shardMap).findPart(shard).countNames()
+    return new RoutedFootprint(footprint, shardMap, key -> shard).findPart(shard).countNames()
         == footprint.countNames();
   }
 

@@ -169,7 +169,7 @@ final class PlantedBugs {
         new PlantedBug(
             "a read ignores a key that is granted to a coordinator",
             "shard.leader.object.ReadResponder",
-            "if (grantedKeys.isGranted(single.name())) {",
+            "if (grantedKeys.isGranted(read.name())) {",
             "if (false) {"),
         new PlantedBug(
             "a scan ignores keys that are granted to a coordinator",
@@ -184,8 +184,8 @@ final class PlantedBugs {
         new PlantedBug(
             "an object expires while it is granted to a coordinator",
             "shard.leader.object.ExpiryTimer",
-            "if (scheduler.isAvailable(name, null)) {",
-            "if (true) {"),
+            "barriers.runExclusively(name, () -> deleteIfExpired(name));",
+            "deleteIfExpired(name);"),
         new PlantedBug(
             "a TTL ends early",
             "shard.expiry.ExpiryTable",

@@ -23,6 +23,12 @@ public interface ShardLeader {
   /** Runs timers. Called about every 50 ms. */
   void handleTick();
 
+  /**
+   * Starts to move {@code key}, if this shard owns it: from its home to pool {@code destination},
+   * or from a pool to its home. It may have no effect.
+   */
+  void requestMove(ObjectName key, int destination);
+
   /** Returns up to {@code limit} objects that are released to a shard that is unreachable. */
   List<ObjectName> findStuckKeys(int limit);
 

@@ -46,11 +46,13 @@ final class RandomWorkload {
   private final List<String> processedTasks = new ArrayList<>();
   private final ObjectName channel;
   private final TestClient watcher;
+  private final int movePercent;
 
   RandomWorkload(int seed) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     fixture = new ShardFixture(2 + random.nextInt(3));
     fixture.reconnectsDetachedClients = true;
+    movePercent = pick(List.of(2, 10, 30));
     for (int shard = 0; shard < fixture.shardCount; shard++) {
       clients.add(fixture.connect(shard));
       for (int count = 1 + random.nextInt(4); count > 0; count--) {
@@ -76,6 +78,9 @@ final class RandomWorkload {
   void runWithFaults(int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       int choice = random.nextInt(100);
+      if (random.nextInt(100) < movePercent) {
+        requestMove();
+      }
       if (choice < 14) {
         startOperation();
       } else if (choice < 40) {
@@ -91,6 +96,15 @@ final class RandomWorkload {
       }
       pendingOperations.removeIf(pending -> pending.tryComplete().getAsBoolean());
     }
+  }
+
+  /** Only the owner of the key, if it has one now, acts on the request. */
+  private void requestMove() {
+    ObjectName key = pick(keys);
+    int destination = random.nextInt(fixture.shardCount);
+    fixture.shards.stream()
+        .filter(shard -> !shard.isDown)
+        .forEach(shard -> shard.leader.requestMove(key, destination));
   }
 
   private void deliverMessages() {

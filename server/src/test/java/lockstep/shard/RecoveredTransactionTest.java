@@ -14,6 +14,7 @@ import lockstep.protocol.Result;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.machine.ShardStateMachineFactory;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.state.BackupDecisions;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
@@ -267,7 +268,13 @@ class RecoveredTransactionTest {
     long sequence = sender.append("a", large.createName("a", 0), large.createName("b", 64));
     large.advanceTime(Duration.ofMillis(300));
     assertThat(sender.getReturned(sequence)).isEqualTo("a");
-    assertThat(large.sentMessages.size()).as("messages").isLessThan(128 * 127 / 4);
+    // Each shard needs its links to the pools, which may own its keys.
+    long poolMessageCount =
+        large.sentMessages.stream()
+            .filter(sent -> Math.min(sent.source(), sent.target()) < MovedKeys.MAX_POOL_COUNT)
+            .count();
+    assertThat(poolMessageCount).isLessThan(20 * 128 * MovedKeys.MAX_POOL_COUNT);
+    assertThat(large.sentMessages.size() - poolMessageCount).isLessThan(120 * 119 / 4);
 
     large.advanceTime(Duration.ofSeconds(20));
     large.checkQuiescence();

@@ -39,6 +39,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   }
 
   @Override
+  public void requestMove(ObjectName key, int destination) {
+    leader.requestMove(key, destination);
+  }
+
+  @Override
   public List<ObjectName> findStuckKeys(int limit) {
     return leader.findStuckKeys(limit);
   }

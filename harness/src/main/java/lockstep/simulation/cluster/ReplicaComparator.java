@@ -22,12 +22,17 @@ final class ReplicaComparator {
   private record Change(long previousHash, byte @Nullable [] entry, int epoch) {}
 
   final LeaderActivity leaderActivity = new LeaderActivity();
+  final RandomMoves randomMoves;
   private final Map<Long, Change> changesByLogHash = new HashMap<>();
   private final Map<Long, byte[]> seedsByLogHash = new HashMap<>();
   private final Map<Integer, Long> lastIndexesByShard = new HashMap<>();
   private final Map<Integer, Long> lastUncheckedIndexesByShard = new HashMap<>();
   private final Map<ShardIndex, Report> committedLogHashes = new HashMap<>();
   private final Map<Long, Report> stateHashesByLogHash = new HashMap<>();
+
+  ReplicaComparator(RandomMoves randomMoves) {
+    this.randomMoves = randomMoves;
+  }
 
   void recordEntry(int shard, LogPosition previous, byte[] entry, LogPosition next) {
     changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), entry, 0));

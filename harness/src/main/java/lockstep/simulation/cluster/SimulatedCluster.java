@@ -15,6 +15,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
+import lockstep.checker.OwnershipChecker;
 import lockstep.checker.SequencingChecker;
 import lockstep.checker.ShardLog;
 import lockstep.checker.SnapshotReplayChecker;
@@ -52,7 +53,7 @@ public final class SimulatedCluster {
   private final List<Address> addresses = new ArrayList<>();
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final AdminClient admin;
-  private final ReplicaComparator comparator = new ReplicaComparator();
+  private final ReplicaComparator comparator;
   private int hostCount;
   private int releaseVersion = FormatVersion.SUPPORTED.oldest();
   private int lastEpoch;
@@ -81,6 +82,7 @@ public final class SimulatedCluster {
       long heapBytes) {
     this.scheduler = scheduler;
     this.profile = profile;
+    comparator = new ReplicaComparator(new RandomMoves(scheduler, profile.shardCount()));
     this.progressTimeout = progressTimeout;
     admin = new AdminClient(scheduler, network);
     this.network = network;
@@ -145,6 +147,10 @@ public final class SimulatedCluster {
 
   public long getProgressTimeout() {
     return progressTimeout;
+  }
+
+  public RandomMoves getRandomMoves() {
+    return comparator.randomMoves;
   }
 
   public LeaderActivity getLeaderActivity() {
@@ -396,6 +402,7 @@ public final class SimulatedCluster {
       logs.add(comparator.findLog(shard, profile.shardCount(), logHash));
       SnapshotReplayChecker.checkLog(logs.get(shard), logHash);
     }
+    OwnershipChecker.checkLogs(logs);
     return logs;
   }
 }

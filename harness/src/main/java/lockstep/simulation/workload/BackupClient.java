@@ -21,6 +21,7 @@ import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminExchange;
 import lockstep.checker.HistoryEvent;
+import lockstep.checker.OwnershipChecker;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Epochs;
@@ -205,10 +206,10 @@ final class BackupClient {
       BackupDecisions decisions = new BackupDecisions();
       states.forEach(decisions::addOutboxes);
       states.forEach(decisions::prepareRestore);
+      OwnershipChecker.completeMoves(states);
       List<HistoryEvent.Access> accesses = new ArrayList<>();
       for (Key key : profile.keys) {
-        StoredObject object =
-            states.get(key.name().getShard(shardCount)).objects.findObject(key.name());
+        StoredObject object = OwnershipChecker.findObject(states, key.name());
         accesses.add(new HistoryEvent.Access(ProgramRun.decodeVersion(key, object), false));
       }
       for (ShardState state : states) {

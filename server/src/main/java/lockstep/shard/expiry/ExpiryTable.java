@@ -54,6 +54,17 @@ public final class ExpiryTable {
     return startedEntries.containsKey(name) || unstartedEntries.containsKey(name);
   }
 
+  /** Returns what is left of the TTL of {@code name} at {@code clockMillis}, rounded up. */
+  public TimeToLive getRemainingTtl(ObjectName name, long clockMillis) {
+    Entry started = startedEntries.get(name);
+    if (started != null) {
+      // The deadline includes a millisecond, which the next start adds again.
+      return new TimeToLive(Math.max(1, started.millis() - 1 - clockMillis));
+    }
+    Entry unstarted = unstartedEntries.get(name);
+    return unstarted == null ? TimeToLive.UNLIMITED : new TimeToLive(unstarted.millis());
+  }
+
   public void setTtl(ObjectName name, TimeToLive ttl) {
     removeTtl(name);
     if (ttl.isLimited()) {

@@ -20,9 +20,12 @@ import lockstep.shard.leader.channel.DelayTimer;
 import lockstep.shard.leader.channel.ProbeResponder;
 import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.link.Retransmitter;
+import lockstep.shard.leader.move.CopyRefresher;
+import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.object.ExpiryTimer;
 import lockstep.shard.leader.object.ReadResponder;
+import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.session.LeaderSession;
@@ -56,6 +59,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final RankClock clock;
   private final GrantedKeys grantedKeys;
   private final CoordinatorSelector selector;
+  private final KeyMover mover;
   private final WatchStreams watches;
   private final DelayTimer delayTimer;
   private final ChannelChanges channelChanges;
@@ -87,9 +91,22 @@ public final class LeaderDispatcher implements ShardLeader {
     grantedKeys = new GrantedKeys(term, scheduler);
     selector = new CoordinatorSelector(term, state.claims, clock);
 
+    Barriers barriers = new Barriers(term, clock, scheduler);
+    CopyRefresher refresher = new CopyRefresher(term, state.movedKeys, state.watches);
+    mover =
+        new KeyMover(
+            term,
+            state.objects,
+            state.movedKeys,
+            state.adoptedKeys,
+            transport,
+            grantedKeys,
+            barriers,
+            refresher);
     watches = new WatchStreams(term, state.sessions, state.objects, state.watches, gateway);
     WatchOperations watchOperations =
-        new WatchOperations(term, state.objects, state.watches, gateway, grantedKeys, watches);
+        new WatchOperations(
+            term, state.objects, state.watches, gateway, grantedKeys, refresher, watches);
     delayTimer = new DelayTimer(term, state.channels, options);
     channelChanges = new ChannelChanges(term, state.channels, state.claims, state.heldPuts);
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
@@ -104,17 +121,19 @@ public final class LeaderDispatcher implements ShardLeader {
             channelChanges,
             probeResponder);
     bundles = new BundleManager(term, state.bundles, evaluator);
-    reads = new ReadResponder(term, state.objects, scheduler, grantedKeys, watches);
-    expiryTimer =
-        new ExpiryTimer(
+    reads =
+        new ReadResponder(
             term,
             state.objects,
-            state.channels,
-            options,
-            clock,
+            state.movedKeys,
+            state.adoptedKeys,
+            refresher,
             scheduler,
-            delayTimer,
-            channelChanges);
+            grantedKeys,
+            watches);
+    expiryTimer =
+        new ExpiryTimer(
+            term, state.objects, state.channels, options, barriers, delayTimer, channelChanges);
 
     remoteObjects = new RemoteObjects(transport, term.memory.grantedValues);
     withheldResults = new WithheldResults(term, state.heldPuts, state.coordinator, gateway);
@@ -150,6 +169,7 @@ public final class LeaderDispatcher implements ShardLeader {
             selector,
             channelChanges,
             bundles,
+            mover,
             origin,
             claimReader);
     retransmitter =
@@ -190,6 +210,7 @@ public final class LeaderDispatcher implements ShardLeader {
       transport.start();
       probeResponder.resetTurnCounts();
       participant.start();
+      mover.start();
       withheldResults.start();
     }
   }
@@ -300,6 +321,7 @@ public final class LeaderDispatcher implements ShardLeader {
     admission.handleTick();
     watches.handleTick();
     reads.handleTick();
+    mover.handleTick();
 
     transport.handleTick();
     remoteObjects.forgetAcknowledgedWrites();
@@ -311,6 +333,13 @@ public final class LeaderDispatcher implements ShardLeader {
     grantedKeys.handleTick();
     probeResponder.handleTick();
     channelChanges.resumeChanges();
+    term.finishInput();
+  }
+
+  @Override
+  public void requestMove(ObjectName key, int destination) {
+    startTerm();
+    mover.requestMove(key, destination);
     term.finishInput();
   }
 

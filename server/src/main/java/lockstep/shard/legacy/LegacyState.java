@@ -34,6 +34,7 @@ import lockstep.shard.legacy.LegacyLinkCommand.DropAttempts;
 import lockstep.shard.legacy.LegacyLinkCommand.Replay;
 import lockstep.shard.legacy.LegacyLinkCommand.Step;
 import lockstep.shard.link.Epochs;
+import lockstep.shard.link.Link;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
@@ -192,6 +193,10 @@ public final class LegacyState {
     channels.convertChannels();
     claims.convertClaims(state);
     links.convertLinks(state);
+    // The other shard may follow such a restart in the current format, and then awaits a report.
+    state.links.findUsedLinks().stream()
+        .filter(Link::isRestarting)
+        .forEach(link -> state.adoptedKeys.reportKeys(link.getShard()));
     state.sessions.advanceIds(lastSessionId);
   }
 

@@ -1,12 +1,20 @@
 package lockstep.shard.link;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import lockstep.protocol.BundleId;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import lockstep.protocol.TimeToLive;
+import lockstep.shard.object.ObjectWrite;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
-/** A step of a transaction, which a participant applies exactly once and in the order sent. */
+/**
+ * A step of a transaction or a move, which its receiver applies exactly once and in the order sent.
+ */
 public sealed interface LinkCommand {
   Codec<LinkCommand> CODEC = Codec.of(LinkCommand.class);
 
@@ -85,6 +93,81 @@ public sealed interface LinkCommand {
       return 0;
     }
   }
+
+  /** A command between the home of a key and its pool. */
+  sealed interface Move extends LinkCommand {
+    @Override
+    default long attemptId() {
+      return 0;
+    }
+  }
+
+  /** What a home sends. */
+  sealed interface ToPool extends Move {}
+
+  /** What a pool sends. */
+  sealed interface ToHome extends Move {}
+
+  /**
+   * A change of the home's copy of {@link #key}. A restarted link repeats it, so it names its move,
+   * and a home ignores one that it has applied.
+   */
+  sealed interface Update extends ToHome {
+    ObjectName key();
+
+    long moveId();
+  }
+
+  /**
+   * Makes the pool the owner of {@code key}.
+   *
+   * @param position above that of every transaction that has used the key
+   */
+  @Tag(160)
+  record Adopt(ObjectName key, long moveId, long position, KeyImage image, boolean isWatched)
+      implements ToPool {}
+
+  /** Ends the move that {@link Adopt} began. {@code ttl} starts on arrival. */
+  @Tag(161)
+  record Return(ObjectName key, long moveId, long position, KeyImage image, TimeToLive ttl)
+      implements Update {}
+
+  /** Asks for a {@link Copy} after the present grants, and starts or stops {@link Mirror}s. */
+  @Tag(162)
+  record Refresh(ObjectName key, long nonce, boolean isWatched) implements ToPool {}
+
+  /** Brings the home's copy to {@code version}. {@code image} is null if it lacks no write. */
+  @Tag(163)
+  record Copy(ObjectName key, long moveId, long version, long nonce, @Nullable KeyImage image)
+      implements Update {}
+
+  /** A write of a watched key. It turns the previous version of the copy into {@code version}. */
+  @Tag(164)
+  record Mirror(long moveId, long version, ObjectWrite write, @Nullable Bundle bundle)
+      implements Update {
+    @Override
+    public ObjectName key() {
+      return write.name();
+    }
+  }
+
+  /** The receiver's keys that the pool had when the link restarted, and has suspended. */
+  @Tag(165)
+  record ReportKeys(List<Adoption> adoptions) implements ToHome {}
+
+  /** A key that a pool got from {@link Adopt}, and the last version that it has sent. */
+  record Adoption(ObjectName key, long moveId, long version) {}
+
+  /** Answers {@link ReportKeys}. The pool drops the other keys of that home. */
+  @Tag(166)
+  record ConfirmKeys(List<Confirmation> confirmations) implements ToPool {
+    public Set<ObjectName> collectKeys() {
+      return confirmations.stream().map(Confirmation::key).collect(Collectors.toSet());
+    }
+  }
+
+  /** A key that a pool keeps. {@code needsCopy} is true if the home lacks the reported version. */
+  record Confirmation(ObjectName key, boolean isWatched, boolean needsCopy) {}
 
   /** An encoded bundle with its id. */
   record Bundle(BundleId id, byte[] content) {}

@@ -110,6 +110,8 @@ final class ShardStateMachine implements StateMachine {
         state.objects.getByteCount()
             + state.objects.expiries.estimateHeapBytes()
             + state.channels.expiries.estimateHeapBytes()
+            + state.movedKeys.estimateHeapBytes()
+            + state.adoptedKeys.estimateHeapBytes()
             + state.bundles.getByteCount()
             + state.watches.getByteCount()
             + state.sessions.countBytes()
@@ -117,7 +119,7 @@ final class ShardStateMachine implements StateMachine {
             + state.heldPuts.getByteCount()
             + links.stream().mapToLong(Link::getOutboxBytes).sum();
     return new ShardStatistics(
-        state.objects.getObjectCount(),
+        state.objects.getObjectCount() - state.movedKeys.countCopies(),
         stateBytes,
         state.sessions.getSessions().size(),
         state.sessions.countRetainedResults(),

@@ -1,6 +1,7 @@
 package lockstep.shard.object;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lockstep.protocol.ClientMessage;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The atoms and refs of a shard. */
 public final class ObjectTable {
+  /** Gets every write of some objects, after it is applied. It is part of the replicated state. */
+  public interface WriteObserver {
+    boolean isObserved(ObjectName name);
+
+    void onWrite(ObjectWrite write);
+  }
 
   public final ExpiryTable expiries = new ExpiryTable();
 
@@ -24,10 +31,15 @@ public final class ObjectTable {
   private final Codec<byte[]> recordCodec = ObjectRecords.createCodec(records.pool);
   private final BundleStore bundles;
   private final WatchTable watches;
+  private @Nullable WriteObserver observer;
 
   public ObjectTable(BundleStore bundles, WatchTable watches) {
     this.bundles = bundles;
     this.watches = watches;
+  }
+
+  public void setWriteObserver(WriteObserver observer) {
+    this.observer = observer;
   }
 
   public int getObjectCount() {
@@ -50,6 +62,10 @@ public final class ObjectTable {
   }
 
   public void setValue(ObjectName name, byte[] value) {
+    applyWrite(new ObjectWrite.SetValue(name, value));
+  }
+
+  private void storeValue(ObjectName name, byte[] value) {
     int slot = records.findSlot(name);
     if (records.getRecord(slot) == null) {
       throw new IllegalStateException("cannot set the value of absent object " + name);
@@ -85,8 +101,15 @@ public final class ObjectTable {
   }
 
   public void applyWrite(ObjectWrite write) {
+    storeWrite(write);
+    if (observer != null && observer.isObserved(write.name())) {
+      observer.onWrite(write);
+    }
+  }
+
+  private void storeWrite(ObjectWrite write) {
     if (write instanceof ObjectWrite.SetValue setValue) {
-      setValue(write.name(), setValue.value());
+      storeValue(write.name(), setValue.value());
       return;
     } else if (write instanceof ObjectWrite.Patch patch) {
       applyPatch(write.name(), patch.delta());
@@ -125,8 +148,9 @@ public final class ObjectTable {
   }
 
   /** Returns the next page of {@code scan}, which ends at {@code maxEnd} or earlier. */
-  public ScanPage readPage(ClientMessage.Scan scan, ScanCursor maxEnd) {
-    return RecordScanner.readPage(records, scan, maxEnd);
+  public ScanPage readPage(
+      ClientMessage.Scan scan, ScanCursor maxEnd, Set<ObjectName> excludedNames) {
+    return RecordScanner.readPage(records, scan, maxEnd, excludedNames);
   }
 
   /** Returns a supplier of all present objects, which any thread may use once. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import lockstep.protocol.ClientMessage;
@@ -32,7 +33,11 @@ final class RecordScanner {
     return new ScanCursor(Math.min(end, ScanCursor.POSITION_COUNT), null);
   }
 
-  static ScanPage readPage(RecordTable table, ClientMessage.Scan scan, ScanCursor maxEnd) {
+  static ScanPage readPage(
+      RecordTable table,
+      ClientMessage.Scan scan,
+      ScanCursor maxEnd,
+      Set<ObjectName> excludedNames) {
     ScanCursor start = scan.cursor();
     ScanCursor end = Collections.min(List.of(maxEnd, findPageEnd(table, start)));
     long step = countPositionsPerBucket(table);
@@ -50,7 +55,7 @@ final class RecordScanner {
       while (!matches.isEmpty()) {
         Map.Entry<ScanCursor, byte[]> match = matches.pollFirstEntry();
         ScanCursor cursor = match.getKey();
-        if (cursor.isInRange(start, end)) {
+        if (cursor.isInRange(start, end) && !excludedNames.contains(cursor.name())) {
           ScanPage.Entry entry =
               createEntry(requireNonNull(cursor.name()), match.getValue(), scan.includesValues());
           entries.add(entry);

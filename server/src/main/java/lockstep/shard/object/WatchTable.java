@@ -76,6 +76,9 @@ public final class WatchTable {
 
     /** The buffer has dropped {@code event}, whose object {@code sessionIds} still watch. */
     default void onEviction(Event event, LongSet sessionIds) {}
+
+    /** No event leads to the present version of {@code name}, which {@code sessionIds} watch. */
+    default void onSkip(ObjectName name, LongSet sessionIds) {}
   }
 
   private static final class WatchedObject {
@@ -240,7 +243,16 @@ public final class WatchTable {
     }
   }
 
-  boolean isWatched(ObjectName name) {
+  /** Records that {@code name} has had writes without events. Its watches skip to its value. */
+  public void recordSkip(ObjectName name) {
+    WatchedObject watched = watchedObjects.get(name);
+    if (watched != null) {
+      watched.version = ++lastVersion;
+      listener.onSkip(name, watched.sessionIds);
+    }
+  }
+
+  public boolean isWatched(ObjectName name) {
     return !watchedObjects.isEmpty() && watchedObjects.containsKey(name);
   }
 

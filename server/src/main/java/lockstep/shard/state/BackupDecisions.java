@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.transaction.Claim;
@@ -18,10 +19,16 @@ public final class BackupDecisions {
   private record PendingDecision(int coordinator, LinkCommand.Replay replay) {}
 
   private final Map<Integer, List<PendingDecision>> decisionsByParticipant = new HashMap<>();
+  private boolean hasMovedKeys;
 
   /** Adds the decisions in the outboxes of {@code state}. */
   public void addOutboxes(ShardState state) {
+    hasMovedKeys |=
+        !state.movedKeys.getKeys().isEmpty()
+            || !state.adoptedKeys.getKeys().isEmpty()
+            || state.movedKeys.isAwaitingAnyPool();
     for (Link link : state.links.findUsedLinks()) {
+      hasMovedKeys |= !StateRecovery.listUpdates(state, link.getShard()).isEmpty();
       for (LinkCommand.Replay replay : link.createReplays()) {
         decisionsByParticipant
             .computeIfAbsent(link.getShard(), unused -> new ArrayList<>())
@@ -46,6 +53,25 @@ public final class BackupDecisions {
       state.coordinator.completeWithheldRequest(result.attemptId());
     }
 
+    if (hasMovedKeys) {
+      clearLinksWithMoves(state);
+    } else {
+      state.links.clearLinks();
+    }
+  }
+
+  /** As after a forced recovery, the shards agree on the owners of their keys once they run. */
+  private static void clearLinksWithMoves(ShardState state) {
+    List<List<LinkCommand>> updatesByHome =
+        IntStream.range(0, state.shardCount)
+            .mapToObj(home -> StateRecovery.listUpdates(state, home))
+            .toList();
     state.links.clearLinks();
+    for (int shard = 0; shard < state.shardCount; shard++) {
+      if (shard != state.shard) {
+        StateRecovery.reconcileMoves(state, shard, updatesByHome.get(shard));
+      }
+    }
+    state.movedKeys.suspend();
   }
 }

@@ -323,6 +323,10 @@ public sealed interface Command {
       state.links.getLink(source).countReceivedCommand();
       if (command instanceof LinkCommand.Recovery recovery) {
         StateRecovery.applyCommand(state, source, recovery);
+      } else if (command instanceof LinkCommand.ToHome toHome) {
+        state.movedKeys.applyCommand(source, toHome);
+      } else if (command instanceof LinkCommand.ToPool toPool) {
+        state.adoptedKeys.applyCommand(source, toPool);
       } else {
         state.participant.applyDecision(source, (LinkCommand.Decision) command);
       }
@@ -335,6 +339,42 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.participant.withdrawClaim(coordinator, attemptId);
+    }
+  }
+
+  /** Gives a key of this home, which has no claim, to {@code pool}. */
+  @Tag(160)
+  record MoveOut(ObjectName key, int pool) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.movedKeys.moveOut(key, pool);
+    }
+  }
+
+  /** Returns an adopted key, which has no claim, to its home. */
+  @Tag(161)
+  record MoveBack(ObjectName key) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.adoptedKeys.moveBack(key, state.channels.delays.getClockMillis());
+    }
+  }
+
+  /** Sends a {@link LinkCommand.Refresh} to the pool of a moved key. */
+  @Tag(162)
+  record RequestCopy(ObjectName key, long nonce, boolean isWatched) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.movedKeys.requestCopy(key, nonce, isWatched);
+    }
+  }
+
+  /** Sends a {@link LinkCommand.Copy} to the home of an adopted key. */
+  @Tag(163)
+  record SendCopy(ObjectName key, long nonce) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.adoptedKeys.sendCopy(key, nonce);
     }
   }
 
@@ -354,7 +394,7 @@ public sealed interface Command {
   record RestartLink(int shard, int epoch) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.links.getLink(shard).restart(epoch);
+      StateRecovery.restartLink(state, shard, epoch);
     }
   }
 

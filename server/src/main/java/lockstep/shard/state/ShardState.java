@@ -6,6 +6,8 @@ import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.link.LinkTable;
+import lockstep.shard.move.AdoptedKeys;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.WatchTable;
@@ -38,6 +40,8 @@ public final class ShardState {
   public final ClaimTable claims;
   public final Coordinator coordinator;
   public final Participant participant;
+  public final MovedKeys movedKeys;
+  public final AdoptedKeys adoptedKeys;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
 
   public ShardState(int shard, int shardCount) {
@@ -45,6 +49,9 @@ public final class ShardState {
     this.shardCount = shardCount;
     links = new LinkTable(shardCount);
     claims = new ClaimTable(shard, sessions, channels, heldPuts);
+    movedKeys = new MovedKeys(shard, shardCount, objects, bundles, watches, claims, links);
+    adoptedKeys = new AdoptedKeys(shard, objects, bundles, claims, links);
+    objects.setWriteObserver(adoptedKeys);
     EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
     coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
     participant = new Participant(sessions, claims, objects, bundles, applier);
@@ -73,6 +80,8 @@ public final class ShardState {
     heldPuts.capture(snapshot);
     objects.expiries.capture(snapshot);
     channels.expiries.capture(snapshot);
+    movedKeys.capture(snapshot);
+    adoptedKeys.capture(snapshot);
 
     return snapshot;
   }
@@ -91,5 +100,7 @@ public final class ShardState {
     heldPuts.restore(snapshot);
     objects.expiries.restore(snapshot);
     channels.expiries.restore(snapshot);
+    movedKeys.restore(snapshot);
+    adoptedKeys.restore(snapshot);
   }
 }

@@ -39,9 +39,33 @@ public final class StateRecovery {
     state.links.setOwnEpoch(epoch);
     for (int shard = 0; shard < state.shardCount; shard++) {
       if (shard != state.shard) {
-        state.links.getLink(shard).restart(epoch);
+        restartLink(state, shard, epoch);
       }
     }
+    state.movedKeys.suspend();
+  }
+
+  static void restartLink(ShardState state, int shard, int epoch) {
+    List<LinkCommand> updates = listUpdates(state, shard);
+    state.links.getLink(shard).restart(epoch);
+    reconcileMoves(state, shard, updates);
+  }
+
+  /** Returns the writes and keys on their way to {@code home}, which may exist nowhere else. */
+  static List<LinkCommand> listUpdates(ShardState state, int home) {
+    return state
+        .links
+        .getLink(home)
+        .decodeOutbox(0)
+        .filter(LinkCommand.Update.class::isInstance)
+        .toList();
+  }
+
+  /** Makes this shard and {@code shard} agree on their moves, on a link that has started again. */
+  static void reconcileMoves(ShardState state, int shard, List<LinkCommand> updates) {
+    updates.forEach(command -> state.links.sendCommand(shard, command));
+    state.adoptedKeys.reportKeys(shard);
+    state.movedKeys.awaitReport(shard);
   }
 
   /** Applies a command that the restart of a link put in the outbox of {@code source}. */

@@ -62,6 +62,16 @@ public final class ClaimTable {
     highestPosition = Math.max(highestPosition, position);
   }
 
+  /** Returns the position of a move, which follows everything that has taken effect here. */
+  public long takeNextPosition() {
+    return ++highestPosition;
+  }
+
+  /** Returns whether a claim has {@code key}. It takes time in proportion to all claims. */
+  public boolean hasClaim(ObjectName key) {
+    return !findClaims(footprint -> footprint.keys().contains(key)).isEmpty();
+  }
+
   public @Nullable Claim findClaim(int coordinator, long attemptId) {
     return claims.findEntry(coordinator, attemptId);
   }

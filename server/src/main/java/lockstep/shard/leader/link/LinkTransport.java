@@ -106,7 +106,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
   }
 
   /** Starts sending on the restarting link to {@code shard}, unless it is active. */
-  private void activateLink(int shard) {
+  public void activateLink(int shard) {
     getPeer(shard);
   }
 

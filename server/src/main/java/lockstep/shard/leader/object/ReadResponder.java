@@ -3,7 +3,10 @@ package lockstep.shard.leader.object;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
@@ -12,16 +15,20 @@ import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.leader.move.CopyRefresher;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.watch.WatchStreams;
+import lockstep.shard.move.AdoptedKeys;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.ordering.KeyScheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads and scans. A read waits while its key is granted to another shard, and while its
- * client has not read the earlier replies, because each reply holds a copy of the value. A reply
- * follows the client's watch events for earlier writes of its key.
+ * Answers reads and scans. A read waits while its key is granted to another shard, for a refresh if
+ * it has moved, and while its client has not read the earlier replies, because each reply holds a
+ * copy of the value. A reply follows the client's watch events for earlier writes of its key.
  */
 public final class ReadResponder {
   static final int MAX_WAITING_READS = 262_144;
@@ -29,8 +36,14 @@ public final class ReadResponder {
   private static final int READ_OVERHEAD_BYTES = 192;
   private static final int MAX_SCAN_BYTES = 2 * (READ_OVERHEAD_BYTES + Limits.MAX_NAME_BYTES);
 
+  /** Every key of a suspended home is away, so a scan can wait for any of them. */
+  private static final ObjectName ANY_KEY = ObjectName.of("any");
+
   private final Term term;
   private final ObjectTable objectTable;
+  private final MovedKeys movedKeys;
+  private final AdoptedKeys adoptedKeys;
+  private final CopyRefresher refresher;
   private final KeyScheduler scheduler;
   private final GrantedKeys grantedKeys;
   private final WatchStreams watches;
@@ -42,11 +55,17 @@ public final class ReadResponder {
   public ReadResponder(
       Term term,
       ObjectTable objectTable,
+      MovedKeys movedKeys,
+      AdoptedKeys adoptedKeys,
+      CopyRefresher refresher,
       KeyScheduler scheduler,
       GrantedKeys grantedKeys,
       WatchStreams watches) {
     this.term = term;
     this.objectTable = objectTable;
+    this.movedKeys = movedKeys;
+    this.adoptedKeys = adoptedKeys;
+    this.refresher = refresher;
     this.scheduler = scheduler;
     this.grantedKeys = grantedKeys;
     this.watches = watches;
@@ -99,32 +118,68 @@ public final class ReadResponder {
     if (read instanceof ClientMessage.Scan scan) {
       startScan(client, scan);
     } else if (read instanceof ClientMessage.Read single) {
-      if (grantedKeys.isGranted(single.name())) {
-        awaitRelease(client, read, single.name(), () -> answerAfterEvents(client, single));
+      if (refresher.isAway(single.name())) {
+        long number = refresher.getNextRefreshNumber();
+        awaitRefresh(client, read, single.name(), number, () -> answerAfterGrants(client, single));
       } else {
-        answerAfterEvents(client, single);
+        answerAfterGrants(client, single);
       }
+    }
+  }
+
+  /** If the key moves while the read waits, its copy is from after the read's arrival. */
+  private void answerAfterGrants(ClientEndpoint client, ClientMessage.Read read) {
+    if (grantedKeys.isGranted(read.name())) {
+      awaitRelease(client, read, read.name(), () -> answerAfterEvents(client, read));
+    } else {
+      answerAfterEvents(client, read);
     }
   }
 
   /** A granted name may be absent here, although the transaction that creates it has returned. */
   private void startScan(ClientEndpoint client, ClientMessage.Scan scan) {
-    continueScan(client, scan, objectTable.findPageEnd(scan.cursor()), scheduler.getHoldCount());
+    long refreshNumber = refresher.getNextRefreshNumber();
+    if (movedKeys.isSuspended()) {
+      awaitRefresh(client, scan, ANY_KEY, refreshNumber, () -> startScan(client, scan));
+    } else {
+      ScanCursor end = objectTable.findPageEnd(scan.cursor());
+      continueScan(client, scan, end, scheduler.getHoldCount(), refreshNumber);
+    }
   }
 
-  /** Answers once none of the first {@code holdCount} grants has a name of the page. */
+  /**
+   * Answers once none of the first {@code holdCount} grants has a name of the page, and each of its
+   * moved names has had refresh {@code refreshNumber}. A home lists its names, so a pool omits
+   * them.
+   */
   private void continueScan(
-      ClientEndpoint client, ClientMessage.Scan scan, ScanCursor end, long holdCount) {
-    ObjectName heldName =
-        scheduler.findNameHeldSince(
-            holdCount,
-            name ->
-                name.hasPrefix(scan.prefix()) && ScanCursor.of(name).isInRange(scan.cursor(), end));
-    if (heldName != null) {
-      awaitRelease(client, scan, heldName, () -> continueScan(client, scan, end, holdCount));
+      ClientEndpoint client,
+      ClientMessage.Scan scan,
+      ScanCursor end,
+      long holdCount,
+      long refreshNumber) {
+    Predicate<ObjectName> isInPage =
+        name ->
+            name.hasPrefix(scan.prefix())
+                && ScanCursor.of(name).isInRange(scan.cursor(), end)
+                && term.isLocal(name);
+    Runnable nextStep = () -> continueScan(client, scan, end, holdCount, refreshNumber);
+    List<ObjectName> staleNames =
+        movedKeys.getKeys().stream()
+            .filter(name -> isInPage.test(name) && refresher.isStale(name, refreshNumber))
+            .toList();
+    if (!staleNames.isEmpty()) {
+      staleNames.forEach(name -> refresher.requestRefresh(name, refreshNumber));
+      // The other refreshes have usually been answered when the last one is.
+      awaitRefresh(client, scan, staleNames.get(staleNames.size() - 1), refreshNumber, nextStep);
       return;
     }
-    ScanPage page = objectTable.readPage(scan, end);
+    ObjectName heldName = scheduler.findNameHeldSince(holdCount, isInPage);
+    if (heldName != null) {
+      awaitRelease(client, scan, heldName, nextStep);
+      return;
+    }
+    ScanPage page = objectTable.readPage(scan, end, adoptedKeys.getKeys());
     term.context.sendToClient(
         client,
         new ServerMessage.ScanReply(
@@ -138,15 +193,39 @@ public final class ReadResponder {
       failFast(client, read, grantedKeys.getHolderShard(name));
     } else if (tryStartWaiting(client, read, grantedKeys.isStuck(name))) {
       grantedKeys.addWaiter(
-          name,
-          () -> continueRead(client, read, nextStep),
-          read.failsFast()
-              ? shard -> {
-                endWaiting(client, read);
-                failFast(client, read, shard);
-              }
-              : null);
+          name, () -> continueRead(client, read, nextStep), createStuckHandler(client, read));
     }
+  }
+
+  /** Runs {@code nextStep} when {@code name} has had refresh {@code number}, or has returned. */
+  private void awaitRefresh(
+      ClientEndpoint client,
+      ClientMessage.Query read,
+      ObjectName name,
+      long number,
+      Runnable nextStep) {
+    int unreachableShard = refresher.findUnreachableShard(name);
+    boolean isStuck = unreachableShard != CopyRefresher.NO_SHARD;
+    if (read.failsFast() && isStuck) {
+      failFast(client, read, unreachableShard);
+    } else if (tryStartWaiting(client, read, isStuck)) {
+      refresher.addWaiter(
+          name,
+          number,
+          /* isWatch= */ false,
+          () -> continueRead(client, read, nextStep),
+          createStuckHandler(client, read));
+    }
+  }
+
+  private @Nullable IntConsumer createStuckHandler(
+      ClientEndpoint client, ClientMessage.Query read) {
+    return read.failsFast()
+        ? shard -> {
+          endWaiting(client, read);
+          failFast(client, read, shard);
+        }
+        : null;
   }
 
   private void failFast(ClientEndpoint client, ClientMessage.Query read, int unreachableShard) {

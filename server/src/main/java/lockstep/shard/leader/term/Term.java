@@ -1,6 +1,7 @@
 package lockstep.shard.leader.term;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import lockstep.shard.ReceiptStatus;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.routing.BusyKey;
 import lockstep.shard.routing.KeyTable;
 import lockstep.shard.state.Command;
@@ -75,7 +77,24 @@ public final class Term {
    * if this is the home, or else the home. It is negative if no shard may serve the key now.
    */
   public int findRecordedOwner(ObjectName key) {
-    return shardMap.getOwner(key);
+    int home = shardMap.getOwner(key);
+    if (home != shard) {
+      return state.adoptedKeys.isOwned(key) ? shard : home;
+    } else if (state.movedKeys.isSuspended()) {
+      return -1;
+    }
+    int pool = state.movedKeys.findPool(key);
+    return pool == MovedKeys.NOT_MOVED ? shard : pool;
+  }
+
+  /** Returns the first of the object {@code keys} that this shard does not own, or null. */
+  public @Nullable ObjectName findUnownedKey(List<ObjectName> keys) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (!ownsKey(keys.get(index))) {
+        return keys.get(index);
+      }
+    }
+    return null;
   }
 
   public boolean ownsKey(ObjectName key) {

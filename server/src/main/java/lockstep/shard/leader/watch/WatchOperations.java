@@ -5,8 +5,10 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.leader.move.CopyRefresher;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.session.LeaderSession;
+import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.object.ObjectTable;
@@ -20,6 +22,7 @@ public final class WatchOperations {
   private final WatchTable watchTable;
   private final SessionGateway gateway;
   private final GrantedKeys grantedKeys;
+  private final CopyRefresher refresher;
   private final WatchStreams watches;
 
   public WatchOperations(
@@ -28,31 +31,45 @@ public final class WatchOperations {
       WatchTable watchTable,
       SessionGateway gateway,
       GrantedKeys grantedKeys,
+      CopyRefresher refresher,
       WatchStreams watches) {
     this.term = term;
     this.objectTable = objectTable;
     this.watchTable = watchTable;
     this.gateway = gateway;
     this.grantedKeys = grantedKeys;
+    this.refresher = refresher;
     this.watches = watches;
   }
 
   /**
    * Runs {@code operation}, a watch or an unwatch of {@code name}. Like a read, a watch waits once
-   * for the present grants of {@code name}. An unwatch waits only so that it does not overtake one.
+   * for the present grants of {@code name}, or for a refresh if it has moved. An unwatch waits only
+   * so that it does not overtake one.
    */
   public void startOperation(
       LeaderSession session, long sequence, Operation operation, ObjectName name) {
-    if (!grantedKeys.isGranted(name)) {
+    boolean isAway = refresher.isAway(name);
+    if (!isAway && !grantedKeys.isGranted(name)) {
       applyOperation(session, sequence, operation, name);
       return;
     }
     Runnable resume =
         () -> {
           session.stopRequest(sequence);
-          applyOperation(session, sequence, operation, name);
+          // A new pool does not mirror the key yet, and a recovered home may have granted it.
+          if (isAway != refresher.isAway(name)) {
+            startOperation(session, sequence, operation, name);
+          } else {
+            applyOperation(session, sequence, operation, name);
+          }
         };
-    gateway.deferRequest(session, sequence, grantedKeys.addWaiter(name, resume));
+    boolean isWatch = operation instanceof Operation.Watch;
+    RunningRequest waiter =
+        isAway
+            ? refresher.addWaiter(name, refresher.getNextRefreshNumber(), isWatch, resume, null)
+            : grantedKeys.addWaiter(name, resume);
+    gateway.deferRequest(session, sequence, waiter);
   }
 
   private void applyOperation(

@@ -145,6 +145,20 @@ public final class WatchStreams implements WatchTable.Listener {
     }
   }
 
+  @Override
+  public void onSkip(ObjectName name, LongSet sessionIds) {
+    for (LongIterator iterator = sessionIds.iterator(); iterator.hasNext(); ) {
+      LeaderSession session = gateway.findSession(iterator.nextLong());
+      if (session != null && session.isConnected()) {
+        WatchBacklog backlog = getBacklog(session);
+        backlog.markStale(name);
+        if (sendBacklog(session, backlog)) {
+          backlogs.remove(session);
+        }
+      }
+    }
+  }
+
   /** Returns whether events of {@code name} wait in the backlog of {@code client}. */
   public boolean hasQueuedEvents(ClientEndpoint client, ObjectName name) {
     LeaderSession session = backlogs.isEmpty() ? null : gateway.findSession(client);

@@ -172,7 +172,7 @@ public final class CallRunner {
   private boolean isLocalAndFree(Footprint footprint) {
     List<ObjectName> keys = footprint.keys();
     for (int index = 0; index < keys.size(); index++) {
-      if (!term.isLocal(keys.get(index)) || !scheduler.isAvailable(keys.get(index), null)) {
+      if (!term.ownsKey(keys.get(index)) || !scheduler.isAvailable(keys.get(index), null)) {
         return false;
       }
     }
@@ -203,7 +203,7 @@ public final class CallRunner {
     term.appendCommand(execute);
     for (int index = 0; index < completed.writes().size(); index++) {
       Evaluation.Write write = completed.writes().get(index);
-      if (!term.isLocal(write.name())) {
+      if (!term.ownsKey(write.name())) {
         remoteObjects.recordWrite(
             requireNonNull(view.findRemoteEntry(write.name())), write.object());
       }

@@ -184,7 +184,8 @@ public final class CoordinatorLeader {
     if (!attempt.isQueued()
         || attempt.isSuspended
         || !attempt.isGranted()
-        || !scheduler.requestRun(attempt)) {
+        || !scheduler.requestRun(attempt)
+        || tryAbortForUnownedKey(attempt)) {
       return;
     }
     LocalRequest predecessor =
@@ -213,6 +214,21 @@ public final class CoordinatorLeader {
       BundleId id = ((Evaluation.NeedsBundle) evaluation).id();
       awaitBundle(attempt, id, view.findBundleSource(id));
     }
+  }
+
+  /** An attempt holds none of this shard's keys, so they can move while it waits. */
+  private boolean tryAbortForUnownedKey(Attempt attempt) {
+    ObjectName key = term.findUnownedKey(attempt.localPart.keys());
+    if (key == null) {
+      return false;
+    }
+    int owner = term.findRecordedOwner(key);
+    if (owner < 0) {
+      abortAttempt(attempt, null);
+    } else {
+      handleMoved(attempt.getId(), key, owner);
+    }
+    return true;
   }
 
   /**

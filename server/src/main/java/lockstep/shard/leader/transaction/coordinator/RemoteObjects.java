@@ -60,7 +60,10 @@ public final class RemoteObjects {
 
   private record Write(Entry entry, long commandCount) {}
 
-  private final Map<ObjectName, Entry> entries = new HashMap<>();
+  /** The counts of two links are not comparable, so a key that moves has an entry per owner. */
+  private record OwnedKey(int owner, ObjectName name) {}
+
+  private final Map<OwnedKey, Entry> entries = new HashMap<>();
   private final List<Write> unacknowledgedWrites = new ArrayList<>();
 
   private final LinkTransport transport;
@@ -76,12 +79,8 @@ public final class RemoteObjects {
   }
 
   Entry acquireEntry(int owner, ObjectName name) {
-    Entry entry = entries.get(name);
-    if (entry == null) {
-      entry = new Entry(owner, name);
-      entries.put(name, entry);
-    }
-    Invariants.check(entry.owner == owner, "a key in use has owners %d and %d", entry.owner, owner);
+    Entry entry =
+        entries.computeIfAbsent(new OwnedKey(owner, name), key -> new Entry(key.owner, key.name));
     if (entry.referenceCount++ == 0 && !recentSizes.isEmpty() && !account.getPool().isExhausted()) {
       reserveBytes(entry, recentSizes.removeInt(name));
     }
@@ -102,7 +101,7 @@ public final class RemoteObjects {
     Invariants.checkOrder(
         "a remote key's grantCount", entry.grantCount, "referenceCount", entry.referenceCount);
     if (entry.referenceCount == 0) {
-      entries.remove(entry.name);
+      entries.remove(new OwnedKey(entry.owner, entry.name));
       if (entry.reservedBytes > 0) {
         account.addBytes(-entry.reservedBytes);
         rememberSize(entry);

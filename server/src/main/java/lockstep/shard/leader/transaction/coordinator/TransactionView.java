@@ -103,7 +103,7 @@ final class TransactionView implements TransactionInput {
   @Override
   public boolean isAvailable(ObjectName name) {
     boolean isAvailable =
-        term.isLocal(name) ? scheduler.isAvailable(name, attempt) : findRemoteEntry(name) != null;
+        term.ownsKey(name) ? scheduler.isAvailable(name, attempt) : findRemoteEntry(name) != null;
     if (!isAvailable && attempt != null && neededNames == null) {
       neededNames = listUsedNames().merge(new Footprint(List.of(name), List.of(), List.of()));
     }
@@ -145,7 +145,7 @@ final class TransactionView implements TransactionInput {
           "the evaluator used key " + name + ", which is not available");
     }
     lastObject =
-        term.isLocal(name)
+        term.ownsKey(name)
             ? objectTable.findObject(name)
             : requireNonNull(findRemoteEntry(name)).object;
     lastName = name;
@@ -269,7 +269,7 @@ final class TransactionView implements TransactionInput {
 
   /** Returns the shard from which the run has read the available key {@code name}. */
   int getOwner(ObjectName name) {
-    return term.isLocal(name) ? term.shard : requireNonNull(findRemoteEntry(name)).owner;
+    return term.ownsKey(name) ? term.shard : requireNonNull(findRemoteEntry(name)).owner;
   }
 
   int getChannelOwner(ObjectName channel) {
@@ -277,7 +277,7 @@ final class TransactionView implements TransactionInput {
   }
 
   boolean isLocal(ObjectName name) {
-    return term.isLocal(name);
+    return term.ownsKey(name);
   }
 
   boolean hasLocalTtl(ObjectName name) {

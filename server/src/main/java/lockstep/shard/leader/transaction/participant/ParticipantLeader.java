@@ -11,6 +11,7 @@ import lockstep.shard.collection.IdTable;
 import lockstep.shard.leader.channel.ChannelChanges;
 import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.link.Retransmitter;
+import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
@@ -82,6 +83,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
   private final CoordinatorSelector selector;
   private final ChannelChanges channelChanges;
   private final BundleManager bundles;
+  private final KeyMover mover;
   private final OriginLeader origin;
   private final ClaimReader claimReader;
   private final IdTable<RemoteAttempt> attempts = new IdTable<>();
@@ -102,6 +104,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       CoordinatorSelector selector,
       ChannelChanges channelChanges,
       BundleManager bundles,
+      KeyMover mover,
       OriginLeader origin,
       ClaimReader claimReader) {
     this.term = term;
@@ -117,6 +120,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     this.selector = selector;
     this.channelChanges = channelChanges;
     this.bundles = bundles;
+    this.mover = mover;
     this.origin = origin;
     this.claimReader = claimReader;
     term.timers.schedulePeriodically(
@@ -186,6 +190,9 @@ public final class ParticipantLeader implements Retransmitter.Sender {
 
   /** Queues {@code attempt} at its proposed rank, or else just above the holders of its keys. */
   private void queueAttempt(RemoteAttempt attempt, boolean isBarrier) {
+    if (tryRefuseUnownedKey(attempt)) {
+      return;
+    }
     Proposal proposal = attempt.proposal;
     scheduler.attachTicket(attempt, proposal.footprint());
     long lowestRank = RankClock.roundUp(scheduler.findLowestRank(attempt), attempt.coordinator);
@@ -207,6 +214,8 @@ public final class ParticipantLeader implements Retransmitter.Sender {
         || attempt.getRank() != attempt.proposal.rank()
         || !scheduler.canHold(attempt)) {
       return false;
+    } else if (tryRefuseUnownedKey(attempt)) {
+      return true;
     } else if (!isRequestBound(attempt)
         || !term.context.isShardReachable(attempt.coordinator)
         || channelChanges.hasConflict(attempt.proposal.footprint())) {
@@ -218,6 +227,23 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     scheduler.holdKeys(attempt);
     attempt.startNanos = term.context.nanoTime();
     sendGrant(attempt, true);
+    return true;
+  }
+
+  /** Drops {@code attempt}, which has no claim, if this shard lacks one of its keys. */
+  private boolean tryRefuseUnownedKey(RemoteAttempt attempt) {
+    ObjectName key = term.findUnownedKey(attempt.proposal.footprint().keys());
+    if (key == null) {
+      return false;
+    }
+    int owner = term.findRecordedOwner(key);
+    if (owner < 0) {
+      refuseAttempt(attempt);
+    } else {
+      term.context.sendToShardImmediately(
+          attempt.coordinator, new LinkMessage.Moved(attempt.getId(), key, owner));
+      removeAttempt(attempt);
+    }
     return true;
   }
 
@@ -271,6 +297,8 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       return;
     } else if (deliver.command() instanceof LinkCommand.Decision decision) {
       handleDecision(source, decision);
+    } else if (deliver.command() instanceof LinkCommand.Move move) {
+      mover.handleCommand(source, move);
     } else {
       handleRecoveryCommand(source, deliver.command());
     }

@@ -1,0 +1,184 @@
+package lockstep.shard.leader.move;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.leader.link.LinkTransport;
+import lockstep.shard.leader.ordering.Barriers;
+import lockstep.shard.leader.ordering.GrantedKeys;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.move.AdoptedKeys;
+import lockstep.shard.move.MovedKeys;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.state.Command;
+
+/** Logs the moves of keys between their homes and pools, and the link commands that follow. */
+public final class KeyMover {
+  /** Observes the keys that this shard gains and loses. It must not change the state. */
+  public interface Listener {
+    /** {@code position} increases with each move of {@code key}, unless a recovery intervenes. */
+    void onOwnerChanged(ObjectName key, long position);
+  }
+
+  /** Bounds the time for which a key is in transit. A larger one can still return home. */
+  public static final int MAX_OBJECT_BYTES = 64 << 10;
+
+  /** Bounds the work of a scan's page, and the size of a pool's report. */
+  public static final int MAX_MOVED_KEYS = 4096;
+
+  private final Term term;
+  private final ObjectTable objectTable;
+  private final MovedKeys movedKeys;
+  private final AdoptedKeys adoptedKeys;
+  private final LinkTransport transport;
+  private final GrantedKeys grantedKeys;
+  private final Barriers barriers;
+  private final CopyRefresher refresher;
+  private final Set<ObjectName> queuedKeys = new HashSet<>();
+  private Listener listener = (key, position) -> {};
+
+  public KeyMover(
+      Term term,
+      ObjectTable objectTable,
+      MovedKeys movedKeys,
+      AdoptedKeys adoptedKeys,
+      LinkTransport transport,
+      GrantedKeys grantedKeys,
+      Barriers barriers,
+      CopyRefresher refresher) {
+    this.term = term;
+    this.objectTable = objectTable;
+    this.movedKeys = movedKeys;
+    this.adoptedKeys = adoptedKeys;
+    this.transport = transport;
+    this.grantedKeys = grantedKeys;
+    this.barriers = barriers;
+    this.refresher = refresher;
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  /** Returns the keys of other homes that this shard has. The set follows the state. */
+  public Set<ObjectName> getAdoptedKeys() {
+    return adoptedKeys.getKeys();
+  }
+
+  /** Takes over the refreshes and reports of earlier terms. The grants must be known already. */
+  public void start() {
+    List.copyOf(adoptedKeys.getKeys()).forEach(this::answerRefresh);
+    for (int pool = 0; pool < MovedKeys.MAX_POOL_COUNT; pool++) {
+      if (movedKeys.isAwaiting(pool)) {
+        transport.activateLink(pool);
+      }
+    }
+  }
+
+  /**
+   * Moves {@code key} toward {@code destination} once it is not granted: from its home to that
+   * pool, or from a pool to its home. It does nothing if the move is not possible then.
+   */
+  public void requestMove(ObjectName key, int destination) {
+    int receiver = term.isLocal(key) ? destination : term.shardMap.getOwner(key);
+    if (destination != term.shard && canMove(key, receiver) && queuedKeys.add(key)) {
+      barriers.runExclusively(
+          key,
+          () -> {
+            queuedKeys.remove(key);
+            if (canMove(key, receiver)) {
+              term.appendCommand(
+                  term.isLocal(key)
+                      ? new Command.MoveOut(key, receiver)
+                      : new Command.MoveBack(key));
+            }
+          });
+    }
+  }
+
+  private boolean canMove(ObjectName key, int receiver) {
+    return term.ownsKey(key)
+        && (!term.isLocal(key) || canMoveOut(key, receiver))
+        && term.context.isShardReachable(receiver)
+        && !transport.isCongested(receiver)
+        && !term.context.getResourcePressures().containsKey(receiver);
+  }
+
+  /** A TTL can gain a second with each move, so a key with one only returns home. */
+  private boolean canMoveOut(ObjectName key, int pool) {
+    return movedKeys.canUsePool(pool)
+        && movedKeys.getKeys().size() < MAX_MOVED_KEYS
+        && objectTable.getRecordBytes(key) <= MAX_OBJECT_BYTES
+        && !objectTable.expiries.hasTtl(key);
+  }
+
+  /** Logs {@code command}, the next of its link, unless its sender must repeat it later. */
+  public void handleCommand(int source, LinkCommand.Move command) {
+    if (!canApply(source, command)) {
+      return;
+    }
+    term.appendCommand(new Command.Receive(source, command));
+    if (command instanceof LinkCommand.Adopt adopt) {
+      listener.onOwnerChanged(adopt.key(), adopt.position());
+    } else if (command instanceof LinkCommand.Refresh refresh) {
+      answerRefresh(refresh.key());
+    } else if (command instanceof LinkCommand.Return returned) {
+      refresher.handleReturn(returned.key());
+      listener.onOwnerChanged(returned.key(), returned.position());
+    } else if (command instanceof LinkCommand.Copy copy) {
+      refresher.handleCopy(copy.key(), copy.nonce());
+    } else if (command instanceof LinkCommand.Mirror mirror) {
+      refresher.stopUnneededMirrors(mirror.write().name());
+    } else if (command instanceof LinkCommand.ReportKeys) {
+      refresher.repeatRefreshes();
+    }
+  }
+
+  /**
+   * After a forced recovery a shard can have claims on a key that it no longer owns. Their replayed
+   * decisions must not follow a command that replaces or removes the object.
+   */
+  private boolean canApply(int source, LinkCommand.Move command) {
+    if (command instanceof LinkCommand.ConfirmKeys confirmation) {
+      Set<ObjectName> confirmedKeys = confirmation.collectKeys();
+      return adoptedKeys.listKeys(source).stream()
+          .noneMatch(key -> grantedKeys.isGranted(key) && !confirmedKeys.contains(key));
+    } else if (command instanceof LinkCommand.Adopt adopt) {
+      // Only a deposed leader can still have the key.
+      return !adoptedKeys.getKeys().contains(adopt.key());
+    }
+    return !(command instanceof LinkCommand.Update update
+        && !term.ownsKey(update.key())
+        && grantedKeys.isGranted(update.key()));
+  }
+
+  /** Like a read, a refresh waits for the present grants, whose writes may have been returned. */
+  private void answerRefresh(ObjectName key) {
+    long nonce = adoptedKeys.findNonce(key);
+    if (nonce == AdoptedKeys.NO_NONCE) {
+      return;
+    }
+    Runnable sendCopy =
+        () -> {
+          if (adoptedKeys.findNonce(key) == nonce) {
+            term.appendCommand(new Command.SendCopy(key, nonce));
+          }
+        };
+    if (grantedKeys.isGranted(key)) {
+      grantedKeys.addWaiter(key, sendCopy);
+    } else {
+      sendCopy.run();
+    }
+  }
+
+  public void handleTick() {
+    for (ObjectName key : adoptedKeys.listLaggingKeys()) {
+      if (!transport.isCongested(term.shardMap.getOwner(key))) {
+        term.appendCommand(new Command.SendCopy(key, AdoptedKeys.NO_NONCE));
+      }
+    }
+    refresher.handleTick();
+  }
+}
