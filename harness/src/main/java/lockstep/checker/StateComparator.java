@@ -35,6 +35,8 @@ final class StateComparator {
           "DelaySchedule.lastDueMillis",
           "Entry.next",
           "HeldDelivery.holderIndex",
+          "Link.buffer",
+          "LinkTable.buffer",
           "ObjectName.hash",
           "ObjectName.shardHash",
           "OrderingKeyTable.blockedValues",

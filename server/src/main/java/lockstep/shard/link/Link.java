@@ -23,7 +23,7 @@ public final class Link {
   long receivedCount;
   private long outboxBytes;
 
-  /** The sequence number that follows the last {@link LinkCommand.Recovery} of the outbox. */
+  /** The sequence number that follows the last {@link LinkCommand.Recovery} of the outbox, or 0. */
   private long recoveryEndSequence;
 
   Link(int shard, WireWriter buffer) {
@@ -83,11 +83,14 @@ public final class Link {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
       outboxBytes -= COMMAND_OVERHEAD_BYTES + outbox.removeFirst().length;
     }
+    if (recoveryEndSequence <= firstOutboxSequence) {
+      recoveryEndSequence = 0;
+    }
   }
 
   /** Returns whether the other shard may still hold claims from before the last restart. */
   public boolean isRestarting() {
-    return firstOutboxSequence < recoveryEndSequence;
+    return recoveryEndSequence > 0;
   }
 
   public int getEpoch() {
