@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.runtime.PendingResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -17,36 +18,32 @@ import org.jspecify.annotations.Nullable;
  * <p>Public, so that reflective calls from Clojure find the overriding methods.
  */
 public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
-  private final RemoteChannel<T> channel;
+  
   private final CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
   private final Cancellable take;
   private volatile Runnable timeoutAction = () -> {};
 
   private TakeFuture(RemoteChannel<T> channel) {
-    super(channel.channels.runtime.getCallbackExecutor(), channel.getDeliveryBudget());
-    this.channel = channel;
+    
     take = channel.startTake(outcome::complete);
   }
 
   static <T> TakeFuture<T> startTake(RemoteChannel<T> channel) {
     TakeFuture<T> future = new TakeFuture<>(channel);
+    PendingResult<@Nullable Delivery<T>> pending =
+        new PendingResult<>(channel.channels.runtime.getCallbackExecutor(), channel.getDeliveryBudget());
     var unused =
         future.outcome.thenAccept(
-            result ->
-                future.scheduleCompletion(
-                    () -> future.finishTake(result), result.countPayloadBytes()));
-    return future;
+            result -> pending.complete(() -> channel.accept(result), result.countPayloadBytes()));
+    return pending.attachFuture(future);
   }
 
-  private void finishTake(TakeOutcome result) {
-    if (result instanceof TakeOutcome.Empty) {
+  @Override
+  protected void completeFromResult(Supplier<@Nullable Delivery<T>> result) {
+    if (outcome.join() instanceof TakeOutcome.Empty) {
       timeoutAction.run();
-      return;
-    }
-    try {
-      super.complete(channel.accept(result));
-    } catch (RuntimeException | Error e) {
-      super.completeExceptionally(e);
+    } else {
+      super.completeFromResult(result);
     }
   }
 

@@ -9,13 +9,13 @@ import lockstep.client.runtime.WorkerPool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one consumer's handlers, each at once. All consumers with the default thread factory share
+ * Runs one consumer's handlers, with no limit on threads. All consumers with the default thread factory share
  * their threads, because the idle threads of earlier bursts make each wake-up in the process
  * dearer.
  */
 final class HandlerPool implements Executor {
   /** A handler usually blocks, so further tasks wait for a chain of this many wake-ups. */
-  private static final int TASKS_PER_WAKE_UP = 4;
+  private static final int TASKS_PER_WAKE_UP = 16;
 
   private static final ThreadFactory DEFAULT_FACTORY = ConsumerOptions.DEFAULTS.threadFactory();
   private static final WorkerPool SHARED_WORKERS = createWorkers(DEFAULT_FACTORY);
@@ -29,8 +29,7 @@ final class HandlerPool implements Executor {
   }
 
   private static WorkerPool createWorkers(ThreadFactory factory) {
-    return new WorkerPool(
-        task -> createThread(factory, task), Integer.MAX_VALUE, TASKS_PER_WAKE_UP, () -> {});
+    return WorkerPool.createForBlockingTasks(task -> createThread(factory, task), TASKS_PER_WAKE_UP);
   }
 
   /** Uses the default factory if {@code factory} fails, so that the held values are settled. */

@@ -23,7 +23,7 @@ public final class CallbackPool {
   /** The number of checks without progress after which a full pool is reported. */
   private static final long STALLED_CHECK_COUNT = 10_000 / CHECK_INTERVAL_MILLIS;
 
-  private static final ScheduledThreadPoolExecutor MONITOR = createMonitor();
+  
 
   // Separate pools, because a callback of one kind often waits for a callback of another.
   static final CallbackPool FUTURES = new CallbackPool("lockstep-callback");
@@ -63,19 +63,7 @@ public final class CallbackPool {
     executor = new WorkerPool(Worker::new, PARALLELISM, TASKS_PER_WAKE_UP, this::scheduleCheck);
   }
 
-  private static ScheduledThreadPoolExecutor createMonitor() {
-    ScheduledThreadPoolExecutor monitor =
-        new ScheduledThreadPoolExecutor(
-            1,
-            loop -> {
-              Thread thread = new Thread(loop, "lockstep-callback-monitor");
-              thread.setDaemon(true);
-              return thread;
-            });
-    monitor.setKeepAliveTime(WorkerPool.IDLE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
-    monitor.allowCoreThreadTimeOut(true);
-    return monitor;
-  }
+  
 
   /** Returns an executor whose tasks have the calling thread's context class loader. */
   Executor createExecutor() {
@@ -107,8 +95,7 @@ public final class CallbackPool {
 
   private void scheduleCheck() {
     if (!isCheckScheduled.get() && isCheckScheduled.compareAndSet(false, true)) {
-      var unused =
-          MONITOR.schedule(this::adjustThreadCount, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      ClientThreads.scheduleCheck(this::adjustThreadCount, CHECK_INTERVAL_MILLIS);
     }
   }
 

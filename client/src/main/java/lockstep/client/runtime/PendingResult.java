@@ -1,5 +1,10 @@
 package lockstep.client.runtime;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -16,11 +21,21 @@ public final class PendingResult<T extends @Nullable Object> {
   /** Longer than a failover. */
   private static final long INTERRUPT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final CompletableFuture<Supplier<T>> completion = new CompletableFuture<>();
+  private static final VarHandle OUTCOME = findField("outcome", Supplier.class);
+  private static final VarHandle OBSERVER = findField("observer", Object.class);
+
+  /** The {@link #observer} once the outcome is set. */
+  private static final Object COMPLETED = new Object();
   private final Executor callbackExecutor;
   private final ClientMemoryBudget.Share memory;
 
-  /** The size of the encoded result. Written before {@link #completion} completes. */
+  private volatile @Nullable Supplier<T> outcome;
+
+  /** The waiting thread or the {@link FutureCompletion}, of which there is one at a time. */
+  @SuppressWarnings("UnusedVariable") // Accessed through OBSERVER.
+  private volatile @Nullable Object observer;
+
+  /** The size of the encoded result. Written before {@link #outcome}. */
   private long payloadBytes;
 
   /** Completes this result at once. Only the thread that started the operation uses it. */
@@ -28,9 +43,18 @@ public final class PendingResult<T extends @Nullable Object> {
 
   private Runnable onGracePeriodStart = () -> {};
 
-  PendingResult(Executor callbackExecutor, ClientMemoryBudget.Share memory) {
+  /** {@code memory} is charged while the result waits for {@code callbackExecutor}. */
+  public PendingResult(Executor callbackExecutor, ClientMemoryBudget.Share memory) {
     this.memory = memory;
     this.callbackExecutor = callbackExecutor;
+  }
+
+  private static VarHandle findField(String name, Class<?> type) {
+    try {
+      return MethodHandles.lookup().findVarHandle(PendingResult.class, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("PendingResult has no field " + name, e);
+    }
   }
 
   /**
@@ -42,15 +66,32 @@ public final class PendingResult<T extends @Nullable Object> {
     onInterrupt = failure;
   }
 
-  /** Ends the operation with what {@code outcome} returns or throws. */
-  public void complete(Supplier<T> outcome) {
-    completion.complete(outcome);
+  /** Ends the operation with what {@code result} returns or throws, unless it has ended. */
+  public void complete(Supplier<T> result) {
+    if (OUTCOME.compareAndSet(this, null, result)) {
+      Object waiting = OBSERVER.getAndSet(this, COMPLETED);
+      if (waiting instanceof Thread thread) {
+        CycleHandOff.wakeThread(thread);
+      } else if (waiting instanceof FutureCompletion<?> completion) {
+        scheduleCompletion(completion);
+      }
+    }
   }
 
-  /** Like {@link #complete(Supplier)}, for an {@code outcome} that retains {@code byteCount}. */
-  public void complete(Supplier<T> outcome, long byteCount) {
+  private void scheduleCompletion(FutureCompletion<?> completion) {
+    completion.prepare(memory, ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes);
+    callbackExecutor.execute(completion);
+  }
+
+  /** Returns the result, or throws it. The operation must have ended. */
+  T getResult() {
+    return Objects.requireNonNull(outcome, "outcome").get();
+  }
+
+  /** Like {@link #complete(Supplier)}, for a {@code result} that retains {@code byteCount}. */
+  public void complete(Supplier<T> result, long byteCount) {
     payloadBytes = byteCount;
-    complete(outcome);
+    complete(result);
   }
 
   /**
@@ -59,29 +100,90 @@ public final class PendingResult<T extends @Nullable Object> {
    * for one that has a timeout, and that is still unanswered after a grace period.
    */
   public T await() {
-    if (onInterrupt != null && !Thread.currentThread().isInterrupted()) {
-      try {
-        completion.get();
-      } catch (InterruptedException e) {
-        onGracePeriodStart.run();
-        if (!Waits.awaitUninterruptibly(completion, INTERRUPT_GRACE_NANOS)) {
-          onInterrupt.run();
-        }
-        Thread.currentThread().interrupt();
-      } catch (ExecutionException e) {
-        throw new IllegalStateException("a completion is never exceptional", e);
+    if (outcome == null) {
+      Object earlier = OBSERVER.compareAndExchange(this, null, Thread.currentThread());
+      if (earlier == null) {
+        awaitOutcome();
+      } else if (outcome == null) {
+        throw new IllegalStateException("the result is already awaited by " + earlier);
       }
     }
-    return completion.join().get();
+    return getResult();
+  }
+
+  private void awaitOutcome() {
+    boolean isInterrupted = Thread.interrupted();
+    Runnable failure = isInterrupted ? null : onInterrupt;
+    try {
+      while (!parkUntilOutcome(Long.MAX_VALUE)) {
+        isInterrupted = true;
+        if (failure != null) {
+          onGracePeriodStart.run();
+          awaitGracePeriod(failure);
+          failure = null;
+        }
+      }
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void awaitGracePeriod(Runnable failure) {
+    long deadlineNanos = System.nanoTime() + INTERRUPT_GRACE_NANOS;
+    while (!parkUntilOutcome(deadlineNanos - System.nanoTime())) {
+      if (deadlineNanos - System.nanoTime() <= 0) {
+        failure.run();
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns whether there is an outcome. Without one, it has consumed an interrupt, or {@code
+   * timeoutNanos} has passed. A fork-join pool compensates for its thread meanwhile.
+   */
+  private boolean parkUntilOutcome(long timeoutNanos) {
+    try {
+      ForkJoinPool.managedBlock(
+          new ForkJoinPool.ManagedBlocker() {
+            @Override
+            public boolean block() throws InterruptedException {
+              if (timeoutNanos == Long.MAX_VALUE) {
+                LockSupport.park(PendingResult.this);
+              } else {
+                LockSupport.parkNanos(PendingResult.this, timeoutNanos);
+              }
+              if (outcome == null && Thread.interrupted()) {
+                throw new InterruptedException();
+              }
+              return timeoutNanos != Long.MAX_VALUE;
+            }
+
+            @Override
+            public boolean isReleasable() {
+              return outcome != null;
+            }
+          });
+      return outcome != null;
+    } catch (InterruptedException e) {
+      return false;
+    }
   }
 
   /** Returns a future that completes off the event loop. Cancelling it does not undo anything. */
   public CompletableFuture<T> toFuture() {
-    ResultFuture<T> future = new ResultFuture<>(callbackExecutor, memory);
-    var unused =
-        completion.thenAccept(
-            outcome ->
-                future.scheduleCompletion(() -> future.complete(outcome.get()), payloadBytes));
+    return attachFuture(new ResultFuture<>());
+  }
+
+  /** As {@link #toFuture}, with a new {@code future} of the caller's. */
+  public <F extends ResultFuture<T>> F attachFuture(F future) {
+    FutureCompletion<T> completion = new FutureCompletion<>(this, future);
+    future.source = completion;
+    if (!OBSERVER.compareAndSet(this, null, completion)) {
+      scheduleCompletion(completion);
+    }
     return future;
   }
 }

@@ -1,5 +1,7 @@
 package lockstep.client.runtime;
 
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -22,26 +24,16 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
 
   private final @Nullable Object owner = OWNER.get();
 
-  /** Gets the task that completes the operation's future. The task is idempotent. */
-  private final CompletableFuture<Runnable> source;
+  /** Completes the operation's future. Set before this one is returned to the application. */
+  @Nullable FutureCompletion<?> source;
 
-  private final Executor executor;
-  private final ClientMemoryBudget.Share memory;
-
-  protected ResultFuture(Executor executor, ClientMemoryBudget.Share memory) {
-    this(new CompletableFuture<>(), executor, memory);
-  }
-
-  private ResultFuture(
-      CompletableFuture<Runnable> source, Executor executor, ClientMemoryBudget.Share memory) {
-    this.source = source;
-    this.executor = executor;
-    this.memory = memory;
-  }
+  protected ResultFuture() {}
 
   @Override
   public <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
-    return new ResultFuture<>(source, executor, memory);
+    ResultFuture<U> stage = new ResultFuture<>();
+    stage.source = source;
+    return stage;
   }
 
   @Override
@@ -50,7 +42,7 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
     return owner == null ? delegate : task -> delegate.execute(() -> runAsOwner(task));
   }
 
-  private void runAsOwner(Runnable task) {
+  void runAsOwner(Runnable task) {
     Object previousOwner = OWNER.get();
     OWNER.set(owner);
     try {
@@ -60,34 +52,19 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
     }
   }
 
-  /**
-   * Runs {@code completer}, which completes this future, once and on a callback thread. The {@code
-   * payloadBytes} that it retains are charged to the budget until then.
-   */
-  public void scheduleCompletion(Runnable completer, long payloadBytes) {
-    long byteCount = ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes;
-    memory.addUsage(byteCount);
-    AtomicReference<@Nullable Runnable> pendingCompleter = new AtomicReference<>(completer);
-    Runnable task =
-        () -> {
-          Runnable claimed = pendingCompleter.getAndSet(null);
-          if (claimed != null) {
-            memory.addUsage(-byteCount);
-            try {
-              runAsOwner(claimed);
-            } catch (Throwable e) {
-              completeExceptionally(e);
-            }
-          }
-        };
-    source.complete(task);
-    executor.execute(task);
+  /** Completes this future with what {@code result} returns or throws, on a callback thread. */
+  protected void completeFromResult(Supplier<T> result) {
+    try {
+      super.complete(result.get());
+    } catch (Throwable e) {
+      super.completeExceptionally(e);
+    }
   }
 
   /** Returns a future that is done once this one is or can be completed. */
   private CompletableFuture<?> observeReadiness() {
     CompletableFuture<Boolean> readiness = new CompletableFuture<>();
-    var unused = source.thenRun(() -> readiness.complete(true));
+    var unused = Objects.requireNonNull(source).observeReadiness().thenRun(() -> readiness.complete(true));
     var unusedHandle = handle((value, error) -> readiness.complete(true));
     return readiness;
   }
@@ -97,9 +74,7 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
   }
 
   private void completeFromSource() {
-    if (source.isDone()) {
-      source.join().run();
-    }
+    Objects.requireNonNull(source).run();
   }
 
   @Override

@@ -15,7 +15,7 @@ public final class SharedEventLoops {
       Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
-  private static final ThreadLocal<@Nullable NettyEventLoop> CURRENT = new ThreadLocal<>();
+  
 
   private SharedEventLoops() {}
 
@@ -23,14 +23,11 @@ public final class SharedEventLoops {
     NettyEventLoop loop =
         new NettyEventLoop(
             "lockstep-client", NettyEventLoop.DEFAULT_STACK_BYTES, UncaughtErrors::reportError);
-    loop.execute(() -> CURRENT.set(loop));
+    CycleHandOff.install(loop);
     return loop;
   }
 
-  /** Returns the loop that runs on the calling thread, or null. */
-  static @Nullable NettyEventLoop findCurrentLoop() {
-    return CURRENT.get();
-  }
+  
 
   /** Returns the loop with the fewest clients, for one more. */
   public static synchronized NettyEventLoop acquire() {
@@ -55,7 +52,8 @@ public final class SharedEventLoops {
 
   public static void release(NettyEventLoop loop) {
     if (removeClient(loop)) {
-      loop.close();
+      CycleHandOff.uninstall(loop);
+loop.close();
     }
   }
 

@@ -1,5 +1,7 @@
 package lockstep.client.runtime;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,18 +22,17 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerPool implements Executor {
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** So many tasks are worth a wake-up before the event loop has finished its cycle. */
-  private static final int MAX_DEFERRED_TASK_COUNT = 64;
+  
 
   private final ThreadFactory threadFactory;
   private final int tasksPerWakeUp;
   private final Runnable onSaturated;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedCount = new AtomicInteger();
-  private final Runnable deferredWakeUp = this::runDeferredWakeUp;
+  private final AtomicLong addedCount = new AtomicLong();
+  private final AtomicLong startedCount = new AtomicLong();
 
-  /** A loop that will run {@link #deferredWakeUp}. */
-  private volatile @Nullable NettyEventLoop deferringLoop;
+  /** Null if each task gets a thread at once. */
+  private @Nullable BacklogLimit backlogLimit;
 
   // Modified under this object's monitor.
   private final ArrayDeque<Worker> idleWorkers = new ArrayDeque<>();
@@ -57,23 +58,37 @@ public final class WorkerPool implements Executor {
     this.tasksPerWakeUp = tasksPerWakeUp;
   }
 
+  /** Creates a pool without a thread limit, whose tasks have a {@link BacklogLimit}. */
+  public static WorkerPool createForBlockingTasks(ThreadFactory threadFactory, int tasksPerWakeUp) {
+    WorkerPool pool = new WorkerPool(threadFactory, Integer.MAX_VALUE, tasksPerWakeUp, () -> {});
+    pool.backlogLimit = new BacklogLimit(pool);
+    return pool;
+  }
+
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
-    int count = queuedCount.incrementAndGet();
-    NettyEventLoop loop = SharedEventLoops.findCurrentLoop();
-    if (loop == null || count >= MAX_DEFERRED_TASK_COUNT) {
-      wakeNeededWorkers();
-    } else if (!loop.equals(deferringLoop)) {
-      // A thread that started now would overtake the loop, and need a wake-up for each task.
-      deferringLoop = loop;
-      loop.executeAtEndOfCycle(deferredWakeUp);
+    CycleHandOff.submitTask(this, task);
+  }
+
+  void addTasks(List<Runnable> batch) {
+    tasks.addAll(batch);
+    addedCount.addAndGet(batch.size());
+    wakeNeededWorkers();
+    if (backlogLimit != null) {
+      backlogLimit.startPeriodIfBusy();
     }
   }
 
-  private void runDeferredWakeUp() {
-    deferringLoop = null;
-    wakeNeededWorkers();
+  long getAddedCount() {
+    return addedCount.get();
+  }
+
+  long getStartedCount() {
+    return startedCount.get();
+  }
+
+  int getActiveCount() {
+    return activeCount;
   }
 
   boolean hasQueuedTasks() {
@@ -94,11 +109,13 @@ public final class WorkerPool implements Executor {
   }
 
   private boolean needsWorker() {
-    return queuedCount.get() > wakingCount * tasksPerWakeUp && !isSaturated();
+    long urgentCount =
+        backlogLimit == null ? getAddedCount() - getStartedCount() : backlogLimit.countUrgentTasks();
+    return urgentCount > (long) wakingCount * tasksPerWakeUp && !isSaturated();
   }
 
   /** Starts a thread only if no other is about to, which keeps that work off the event loop. */
-  private void wakeNeededWorkers() {
+  void wakeNeededWorkers() {
     while (needsWorker()) {
       Worker idle;
       synchronized (this) {
@@ -114,7 +131,7 @@ public final class WorkerPool implements Executor {
       }
       idle.wake();
     }
-    if (isSaturated() && queuedCount.get() > 0) {
+    if (isSaturated() && hasQueuedTasks()) {
       onSaturated.run();
     }
   }
@@ -138,7 +155,7 @@ public final class WorkerPool implements Executor {
   private @Nullable Runnable pollTask() {
     Runnable task = tasks.poll();
     if (task != null) {
-      queuedCount.decrementAndGet();
+      startedCount.incrementAndGet();
     }
     return task;
   }
