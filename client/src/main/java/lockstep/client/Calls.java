@@ -1,5 +1,6 @@
 package lockstep.client;
 
+import clojure.lang.IPersistentMap;
 import clojure.lang.Tuple;
 import clojure.lang.Var;
 import java.util.List;
@@ -144,10 +145,11 @@ final class Calls {
    * ends.
    */
   static Object captureBindingFrame(boolean isBlocking) {
-    if (isBlocking) {
+    IPersistentMap copies = isBlocking ? null : CallEncoder.getApplicationBindings();
+    if (copies == null || copies.count() == 0) {
       return Var.getThreadBindingFrame();
     }
-    Var.pushThreadBindings(CallEncoder.getApplicationBindings());
+    Var.pushThreadBindings(copies);
     Object frame = Var.getThreadBindingFrame();
     Var.popThreadBindings();
     return frame;

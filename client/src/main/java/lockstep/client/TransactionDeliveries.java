@@ -74,7 +74,7 @@ final class TransactionDeliveries {
     payloadLeases.forEach(this::pinIfPredicted);
     bundleLeases.forEach(this::pinIfPredicted);
     predictedCount = leases.size();
-    includesHandledValue = predictedCount > 0 && leases.stream().anyMatch(DeliveryLease::isHandled);
+    includesHandledValue = hasHandledLease();
     TransactionCall.Handled handled =
         comparedHandler == null
             ? null
@@ -96,6 +96,15 @@ final class TransactionDeliveries {
     List<@Nullable DeliveryLease> found = new ArrayList<>(markedValues.size());
     markedValues.forEach(value -> found.add(Deliveries.findLease(value)));
     return found;
+  }
+
+  private boolean hasHandledLease() {
+    for (DeliveryLease lease : leases) {
+      if (lease.isHandled()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int findMarkIndex(Object value) {

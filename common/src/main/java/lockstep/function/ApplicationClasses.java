@@ -5,6 +5,7 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Namespace;
 import clojure.lang.RT;
+import clojure.lang.Var;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,9 +53,10 @@ final class ApplicationClasses {
           Reflection.getRequiredValue(Reflection.getField(Namespace.class, "namespaces"), null);
 
   /** The mappings of each namespace, and the record classes that they import. */
-  private record Scan(List<IPersistentMap> mappings, List<Class<?>> recordClasses) {}
+  private record Scan(
+      int varRevision, List<IPersistentMap> mappings, List<Class<?>> recordClasses) {}
 
-  private static volatile Scan lastScan = new Scan(List.of(), List.of());
+  private static volatile Scan lastScan = new Scan(Var.rev - 1, List.of(), List.of());
 
   private ApplicationClasses() {}
 
@@ -123,28 +125,45 @@ final class ApplicationClasses {
   /**
    * Returns the Clojure record classes that any namespace defines, sorted by name. The result is
    * the same list object until they change.
+   *
+   * <p>{@code defrecord} defines the factory functions after it has imported its class, also in
+   * compiled code, and each definition of a Var changes {@link Var#rev}.
    */
   static List<Class<?>> listRecordClasses() {
     Scan scan = lastScan;
-    int index = 0;
-    for (Object namespace : NAMESPACES.values()) {
-      if (index == scan.mappings().size()
-          || ((Namespace) namespace).getMappings() != scan.mappings().get(index++)) {
-        return scanNamespaces();
-      }
-    }
-    return index == scan.mappings().size() ? scan.recordClasses() : scanNamespaces();
+    return scan.varRevision() == Var.rev && scan.mappings().size() == NAMESPACES.size()
+        ? scan.recordClasses()
+        : updateScan();
   }
 
-  private static synchronized List<Class<?>> scanNamespaces() {
+  private static synchronized List<Class<?>> updateScan() {
+    int varRevision = Var.rev;
     List<IPersistentMap> allMappings = new ArrayList<>();
-    List<Class<?>> recordClasses = new ArrayList<>();
-    for (Object value : NAMESPACES.values()) {
-      Namespace namespace = (Namespace) value;
+    List<Namespace> namespaces = NAMESPACES.values().stream().map(Namespace.class::cast).toList();
+    Scan previous = lastScan;
+    boolean isChanged = namespaces.size() != previous.mappings().size();
+    for (Namespace namespace : namespaces) {
       IPersistentMap mappings = namespace.getMappings();
+      isChanged = isChanged || mappings != previous.mappings().get(allMappings.size());
       allMappings.add(mappings);
+    }
+    List<Class<?>> recordClasses =
+        isChanged ? scanNamespaces(namespaces) : previous.recordClasses();
+    lastScan =
+        new Scan(
+            varRevision,
+            allMappings,
+            recordClasses.equals(previous.recordClasses())
+                ? previous.recordClasses()
+                : recordClasses);
+    return lastScan.recordClasses();
+  }
+
+  private static List<Class<?>> scanNamespaces(List<Namespace> namespaces) {
+    List<Class<?>> recordClasses = new ArrayList<>();
+    for (Namespace namespace : namespaces) {
       String packageName = namespace.name.getName().replace('-', '_');
-      for (Object entry : mappings) {
+      for (Object entry : namespace.getMappings()) {
         if (((Map.Entry<?, ?>) entry).getValue() instanceof Class<?> type
             && type.getPackageName().equals(packageName)
             && IRecord.class.isAssignableFrom(type)) {
@@ -153,8 +172,6 @@ final class ApplicationClasses {
       }
     }
     recordClasses.sort(Comparator.comparing(Class::getName));
-    List<Class<?>> previous = lastScan.recordClasses();
-    lastScan = new Scan(allMappings, previous.equals(recordClasses) ? previous : recordClasses);
-    return lastScan.recordClasses();
+    return recordClasses;
   }
 }

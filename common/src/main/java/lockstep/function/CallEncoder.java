@@ -29,6 +29,7 @@ import lockstep.protocol.Result;
 import lockstep.value.CodeResolver;
 import lockstep.value.CollectionTraits;
 import lockstep.value.HandleResolver;
+import lockstep.value.PlainEncoding;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -508,6 +509,12 @@ public final class CallEncoder {
       // A promoted collection shares no object with the rest of the call.
       areLargeCollectionsPlain &= !isMarked || !isInLargeCollection;
       return isMarked;
+    }
+
+    @Override
+    boolean canCopyEncoding(PlainEncoding encoding) {
+      return encoding.handles().size() <= MAX_LISTED_HANDLES_PER_COLLECTION
+          && encoding.maxPartCount() < MIN_PROMOTED_ELEMENT_COUNT;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.Optional;
 import lockstep.handle.DeliveryHandle;
 import lockstep.value.CodeResolver;
 import lockstep.value.Handle;
+import lockstep.value.PlainEncoding;
 import lockstep.value.Refusals;
 import lockstep.value.StoreMarker;
 import lockstep.value.UnencodableValueException;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the application's own code on a client, and collects the handles that it meets. */
 abstract class CaptureWriter extends FunctionWriter {
-  private static final int MAX_LISTED_HANDLES_PER_COLLECTION = 16;
+  static final int MAX_LISTED_HANDLES_PER_COLLECTION = 16;
 
   /** Why the instances of an application class cannot be shipped, if they cannot. */
   private static final ClassValue<Optional<String>> REFUSALS =
@@ -55,22 +56,31 @@ abstract class CaptureWriter extends FunctionWriter {
     return true;
   }
 
+  /** Returns whether this writer need not see the parts of a taken value with {@code encoding}. */
+  boolean canCopyEncoding(PlainEncoding encoding) {
+    return false;
+  }
+
   /** Returns the {@link MarkedValue#index} of {@code value}. */
   abstract int addMarkedValue(Object value);
 
   /** Returns whether {@code value} is a {@link DeliveryHandle} or in {@link DeliveredValues}. */
   static boolean identifiesDelivery(Object value) {
-    return !(value instanceof Keyword)
-        && (value instanceof DeliveryHandle || DeliveredValues.findLease(value) != null);
+    return DeliveredValues.findEntry(value) != null || value instanceof DeliveryHandle;
   }
 
   /** Makes {@link #writeComposite} receive a marked number or string too. */
-  private record MarkedOccurrence(Object value) {}
+  private record MarkedOccurrence(Object value, @Nullable PlainEncoding encoding) {}
 
   @Override
   public final void writeValue(@Nullable Object value) {
-    if (value != null && identifiesDelivery(value) && shouldMark(value)) {
-      super.writeValue(new MarkedOccurrence(value));
+    if (value == null || value instanceof Keyword) {
+      super.writeValue(value);
+      return;
+    }
+    DeliveredValues.Entry entry = DeliveredValues.findEntry(value);
+    if ((entry != null || value instanceof DeliveryHandle) && shouldMark(value)) {
+      super.writeValue(new MarkedOccurrence(value, entry == null ? null : entry.encoding));
     } else {
       super.writeValue(
           value instanceof PersistentHashMap map ? ClientVars.removeBindings(map) : value);
@@ -78,7 +88,7 @@ abstract class CaptureWriter extends FunctionWriter {
   }
 
   /** All occurrences decode as one object, because only identity tells equal deliveries apart. */
-  private void writeMarkedValue(Object value) {
+  private void writeMarkedValue(Object value, @Nullable PlainEncoding encoding) {
     if (writeReference(value)) {
       return;
     }
@@ -88,7 +98,9 @@ abstract class CaptureWriter extends FunctionWriter {
       writeValue(delivery.getValue());
     } else {
       output.writeHeader(CodeTags.MARKED_VALUE, header);
-      super.writeValue(value);
+      if (encoding == null || !canCopyEncoding(encoding) || !tryCopyEncoding(encoding)) {
+        super.writeValue(value);
+      }
     }
     assignNumber(value);
   }
@@ -186,7 +198,7 @@ abstract class CaptureWriter extends FunctionWriter {
   @Override
   protected void writeComposite(Object value) {
     if (value instanceof MarkedOccurrence occurrence) {
-      writeMarkedValue(occurrence.value());
+      writeMarkedValue(occurrence.value(), occurrence.encoding());
       return;
     }
     int start = handles.size();

@@ -3,8 +3,10 @@ package lockstep.function;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import lockstep.value.PlainEncoding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,21 +16,31 @@ import org.jspecify.annotations.Nullable;
  * known. Thread-safe.
  */
 public final class DeliveredValues {
+  private static final int MAX_LISTED_CLASS_COUNT = 8;
 
-  /** A key of {@link #LEASES}, which compares by the identity of its value. */
-  private static final class ValueReference extends WeakReference<Object> {
+  /** One taken object. */
+  public static final class Entry extends WeakReference<Object> {
     private final int hash;
+    private final Object lease;
 
-    ValueReference(Object value, @Nullable ReferenceQueue<Object> queue) {
-      super(value, queue);
-      hash = System.identityHashCode(value);
+    /** Needs no synchronization, because both it and null are correct at any time. */
+    @Nullable PlainEncoding encoding;
+
+    private Entry(Object value, Object lease, @Nullable PlainEncoding encoding) {
+      super(value, COLLECTED_VALUES);
+      this.hash = System.identityHashCode(value);
+      this.lease = lease;
+      this.encoding = encoding;
+    }
+
+    /** Releases the encoding, whose handles may include the value itself. */
+    public void dropEncoding() {
+      encoding = null;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof ValueReference reference
-          && hash == reference.hash
-          && reference.refersTo(get());
+      return this == other;
     }
 
     @Override
@@ -37,8 +49,27 @@ public final class DeliveredValues {
     }
   }
 
+  /** Finds the entry of {@code value}. A map calls {@code equals} of the key that it is given. */
+  private record Query(Object value) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Entry entry && entry.refersTo(value);
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(value);
+    }
+  }
+
   private static final ReferenceQueue<Object> COLLECTED_VALUES = new ReferenceQueue<>();
-  private static final Map<Reference<?>, Object> LEASES = new ConcurrentHashMap<>();
+  private static final Map<Object, Entry> ENTRIES = new ConcurrentHashMap<>();
+
+  /**
+   * The classes of the objects taken so far, or null once there are too many. They spare most
+   * objects of a call their first identity hash code, which is a call into the JVM.
+   */
+  private static volatile Class<?> @Nullable [] valueClasses = {};
 
   private DeliveredValues() {}
 
@@ -53,23 +84,56 @@ public final class DeliveredValues {
     return value;
   }
 
-  /** Returns the key for {@link #removeValue}. {@code lease} must not refer to {@code value}. */
-  public static Reference<?> addValue(Object value, Object lease) {
+  /**
+   * Adds {@code value}, to which {@code lease} must not refer.
+   *
+   * @param encoding is copied into calls in place of the value, until {@link Entry#dropEncoding}
+   */
+  public static Entry addValue(Object value, Object lease, @Nullable PlainEncoding encoding) {
     Reference<?> reference;
     while ((reference = COLLECTED_VALUES.poll()) != null) {
-      LEASES.remove(reference);
+      ENTRIES.remove(reference);
     }
-    Reference<?> key = new ValueReference(value, COLLECTED_VALUES);
-    LEASES.put(key, lease);
-    return key;
+    if (!mayBeTaken(value)) {
+      addValueClass(value);
+    }
+    Entry entry = new Entry(value, lease, encoding);
+    ENTRIES.put(entry, entry);
+    return entry;
   }
 
-  public static void removeValue(Reference<?> key) {
-    LEASES.remove(key);
+  private static synchronized void addValueClass(Object value) {
+    Class<?>[] classes = valueClasses;
+    if (classes == null || mayBeTaken(value)) {
+      return;
+    }
+    Class<?>[] extended = Arrays.copyOf(classes, classes.length + 1);
+    extended[classes.length] = value.getClass();
+    valueClasses = extended.length > MAX_LISTED_CLASS_COUNT ? null : extended;
+  }
+
+  private static boolean mayBeTaken(Object value) {
+    Class<?>[] classes = valueClasses;
+    for (int index = 0; classes != null && index < classes.length; index++) {
+      if (classes[index] == value.getClass()) {
+        return true;
+      }
+    }
+    return classes == null;
+  }
+
+  public static void removeValue(Entry entry) {
+    ENTRIES.remove(entry);
   }
 
   /** Returns null unless this very object was taken from a channel. */
+  static @Nullable Entry findEntry(Object value) {
+    return mayBeTaken(value) ? ENTRIES.get(new Query(value)) : null;
+  }
+
+  /** As {@link #findEntry}, for the lease. */
   public static @Nullable Object findLease(Object value) {
-    return LEASES.isEmpty() ? null : LEASES.get(new ValueReference(value, null));
+    Entry entry = findEntry(value);
+    return entry == null ? null : entry.lease;
   }
 }

@@ -1,6 +1,8 @@
 package lockstep.function;
 
-import clojure.lang.IMapEntry;
+import clojure.lang.AFn;
+import clojure.lang.IFn;
+import clojure.lang.IKVReduce;
 import clojure.lang.IPersistentVector;
 import clojure.lang.PersistentVector;
 import clojure.lang.Var;
@@ -15,12 +17,25 @@ import org.jspecify.annotations.Nullable;
  * call lists their digests, so that a stored comparator requests only a binding that exists.
  */
 final class OmittedBindings {
+  private static final IFn APPLICATION_VAR_COLLECTOR =
+      new AFn() {
+        @Override
+        public Object invoke(Object vars, Object key, Object binding) {
+          Var var = (Var) key;
+          return var.ns != null && !var.ns.name.getName().startsWith("clojure.")
+              ? ((PersistentVector) vars).cons(var)
+              : vars;
+        }
+      };
+
   private OmittedBindings() {}
 
   /** Returns the digests of this thread's bindings, except those of {@code includedVars}. */
   static IPersistentVector listDigests(List<Var> includedVars) {
     IPersistentVector digests = PersistentVector.EMPTY;
-    for (Var var : listBoundVars()) {
+    List<Var> boundVars = listBoundVars();
+    for (int index = 0; index < boundVars.size(); index++) {
+      Var var = boundVars.get(index);
       if (var.deref() != var.getRawRoot() && !includedVars.contains(var)) {
         digests = digests.cons(computeDigest(var));
       }
@@ -30,7 +45,7 @@ final class OmittedBindings {
 
   /** Returns the Vars that this thread binds, and that one of {@code requests} names. */
   static List<Var> listRequestedVars(List<RequestedClass> requests) {
-    List<Var> vars = listBoundVars();
+    List<Var> vars = new ArrayList<>(listBoundVars());
     vars.removeIf(
         var ->
             !requests.contains(
@@ -61,17 +76,12 @@ final class OmittedBindings {
   }
 
   /** Returns the named Vars outside Clojure's own namespaces that this thread binds. */
+  @SuppressWarnings("unchecked")
   static List<Var> listBoundVars() {
-    List<Var> vars = new ArrayList<>();
-    for (Object entry :
-        (Iterable<?>)
-            Reflection.getRequiredValue(BuiltIns.FRAME_BINDINGS, Var.getThreadBindingFrame())) {
-      Var var = (Var) ((IMapEntry) entry).key();
-      if (var.ns != null && !var.ns.name.getName().startsWith("clojure.")) {
-        vars.add(var);
-      }
-    }
-    return vars;
+    IKVReduce bindings =
+        (IKVReduce)
+            Reflection.getRequiredValue(BuiltIns.FRAME_BINDINGS, Var.getThreadBindingFrame());
+    return (List<Var>) bindings.kvreduce(APPLICATION_VAR_COLLECTOR, PersistentVector.EMPTY);
   }
 
   private static Long computeDigest(Var var) {

@@ -54,7 +54,9 @@ public record TransactionCall(
   /** The payload of any other call starts with the number of its values, which is positive. */
   private static final byte PREFIX = 0;
 
-  private static final Codec<TransactionCall> FIELDS = Codec.of(TransactionCall.class);
+  private static final int USUAL_MARK_BYTES = 32;
+
+ private static final Codec<TransactionCall> FIELDS = Codec.of(TransactionCall.class);
 
   /**
    * Returns the payload of the request. That is {@link #payload} itself if it has no deliveries.
@@ -66,7 +68,7 @@ public record TransactionCall(
         && promiseChannels.isEmpty()) {
       return payload;
     }
-    WireWriter writer = new WireWriter();
+    WireWriter writer = new WireWriter(payload.length + USUAL_MARK_BYTES);
     writer.writeByte(PREFIX);
     FIELDS.write(writer, this);
     return writer.toByteArray();

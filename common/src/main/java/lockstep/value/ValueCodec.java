@@ -30,14 +30,18 @@ public final class ValueCodec {
   }
 
   /** A decoded value, with an estimate of the heap that it retains. */
-  public record MeasuredValue(@Nullable Object value, long heapBytes) {}
+  public record MeasuredValue(
+      @Nullable Object value, long heapBytes, @Nullable PlainEncoding encoding) {}
 
   /** As {@link #decode}. */
   public MeasuredValue decodeAndMeasure(byte[] bytes) {
     return ValueReader.decodeWithRetry(
         () -> new MeasuringReader(bytes, handleResolver, codeResolver),
         reader ->
-            new MeasuredValue(reader.readLastValue(), Math.max(bytes.length, reader.heapBytes)));
+            new MeasuredValue(
+                reader.readLastValue(),
+                Math.max(bytes.length, reader.heapBytes),
+                reader.findPlainEncoding(bytes)));
   }
 
   /** As {@link #encode}, and applies {@link HandleResolver#requireResolvable} to each handle. */

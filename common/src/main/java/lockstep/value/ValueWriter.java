@@ -94,6 +94,17 @@ public class ValueWriter {
     }
   }
 
+  /** Writes the value of {@code encoding}, or returns false if it is nested too deeply for that. */
+  protected final boolean tryCopyEncoding(PlainEncoding encoding) {
+    // A reader counts the levels of some sequences differently.
+    if (depth + encoding.depth() > MAX_DEPTH / 2) {
+      return false;
+    }
+    encoding.handles().forEach(this::onHandle);
+    output.writeRaw(encoding.bytes());
+    return true;
+  }
+
   static void checkDepth(int depth) {
     if (depth > MAX_DEPTH) {
       throw new ValueLimitException(

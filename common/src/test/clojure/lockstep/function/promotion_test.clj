@@ -47,7 +47,7 @@
 (deftest taken-argument-that-is-also-captured-is-sent-once
   (let [task {:text (apply str (repeat 1000 "x"))}
         same-task? (fn [_ argument] (identical? task argument))
-        _ (DeliveredValues/addValue task :lease)
+        _ (DeliveredValues/addValue task :lease nil)
         call (.encodeTransaction TestServer/ENCODER (object-array [same-task? task]) false)
         [f argument] (.values (.decodeCall (TestServer/linkCall call) (.payload (.call call))))]
     (is (< (alength (.payload (.call call))) 1100))
@@ -55,7 +55,7 @@
 
 (deftest taken-object-that-is-captured-twice-does-not-prevent-promotion
   (let [task (hash-map :id 1)
-        _ (DeliveredValues/addValue task :lease)
+        _ (DeliveredValues/addValue task :lease nil)
         values (object-array [(create-lookup {:table (create-table) :task task}) task])
         get-size #(alength (.payload (.call (.encodeTransaction TestServer/ENCODER values false))))]
     (is (< (last (repeatedly 100 get-size)) 100))))

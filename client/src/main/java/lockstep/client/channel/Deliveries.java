@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import clojure.lang.APersistentMap;
 import clojure.lang.Keyword;
 import clojure.lang.Util;
 import java.util.Collection;
@@ -56,7 +57,10 @@ public final class Deliveries {
             delivered.deliveryCount(),
             failure != null ? failure : DeliveryFailure.parseFailure(delivered, channel),
             isHandled);
-    channel.isPromise = delivered.id().isPromised();
+    if (channel.isPromise != delivered.id().isPromised()) {
+      // An unconditional write would take the handle out of the caches of all other handlers.
+      channel.isPromise = delivered.id().isPromised();
+    }
     DeliveryLease lease =
         delivered.id().isPromised() || channel.isAutoAck()
             ? new DeliveryLease(details, null)
@@ -66,7 +70,9 @@ public final class Deliveries {
                 .createLease(
                     details,
                     isSharedInstance(value, encoded, runtime) ? null : value,
-                    decoded.heapBytes());
+                    decoded.heapBytes(),
+                    // A consumer retains the bytes anyway.
+                    isHandled ? decoded.encoding() : null);
     return new Delivery<>(channel, lease, Handles.castValue(value));
   }
 
@@ -80,7 +86,8 @@ public final class Deliveries {
 
   /** The JDK caches scalars of any size, such as a {@code Locale} or a whole hour. */
   private static boolean mayBeCached(Object value) {
-    return !(value instanceof Map
+    return !(value instanceof APersistentMap
+        || value instanceof Map
         || value instanceof Collection
         || value instanceof String
         || value instanceof Number

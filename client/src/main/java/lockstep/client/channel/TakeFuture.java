@@ -1,11 +1,11 @@
 package lockstep.client.channel;
 
-import lockstep.client.runtime.PendingResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.ResultFuture;
 import lockstep.client.session.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -18,20 +18,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Public, so that reflective calls from Clojure find the overriding methods.
  */
 public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
-  
+
   private final CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
   private final Cancellable take;
   private volatile Runnable timeoutAction = () -> {};
 
   private TakeFuture(RemoteChannel<T> channel) {
-    
+
     take = channel.startTake(outcome::complete);
   }
 
   static <T> TakeFuture<T> startTake(RemoteChannel<T> channel) {
     TakeFuture<T> future = new TakeFuture<>(channel);
     PendingResult<@Nullable Delivery<T>> pending =
-        new PendingResult<>(channel.channels.runtime.getCallbackExecutor(), channel.getDeliveryBudget());
+        new PendingResult<>(
+            channel.channels.runtime.getCallbackExecutor(), channel.getDeliveryBudget());
     var unused =
         future.outcome.thenAccept(
             result -> pending.complete(() -> channel.accept(result), result.countPayloadBytes()));

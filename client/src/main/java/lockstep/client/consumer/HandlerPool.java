@@ -9,9 +9,9 @@ import lockstep.client.runtime.WorkerPool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one consumer's handlers, with no limit on threads. All consumers with the default thread factory share
- * their threads, because the idle threads of earlier bursts make each wake-up in the process
- * dearer.
+ * Runs one consumer's handlers, with no limit on threads. All consumers with the default thread
+ * factory share their threads, because the idle threads of earlier bursts make each wake-up in the
+ * process dearer.
  */
 final class HandlerPool implements Executor {
   /** A handler usually blocks, so further tasks wait for a chain of this many wake-ups. */
@@ -29,7 +29,8 @@ final class HandlerPool implements Executor {
   }
 
   private static WorkerPool createWorkers(ThreadFactory factory) {
-    return WorkerPool.createForBlockingTasks(task -> createThread(factory, task), TASKS_PER_WAKE_UP);
+    return WorkerPool.createForBlockingTasks(
+        task -> createThread(factory, task), TASKS_PER_WAKE_UP);
   }
 
   /** Uses the default factory if {@code factory} fails, so that the held values are settled. */

@@ -3,6 +3,7 @@ package lockstep.client.delivery;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.client.core.TakerEpoch;
+import lockstep.function.DeliveredValues;
 import lockstep.protocol.DeliveryId;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,15 @@ public final class DeliveryLease {
   private int pinCount;
   private @Nullable CompletableFuture<@Nullable Void> unpinned;
   private @Nullable Consumer<DeliveryLease> endListener;
+
+  // Guarded by the monitor of the HeldDeliveries that has created this lease.
+  @Nullable LeaseList list;
+  @Nullable DeliveryLease older;
+  @Nullable DeliveryLease newer;
+  long chargedBytes;
+
+  /** Null for a shared object. */
+  DeliveredValues.@Nullable Entry valueEntry;
 
   /**
    * {@code endListener} runs once, when the lease leaves {@link DeliveryState#HELD}. Without one,
@@ -138,6 +148,17 @@ public final class DeliveryLease {
               : DeliveryState.RECLAIMED);
     }
     return null;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  /** Avoids the identity hash code, whose first use is a call into the JVM. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(getId().valueId());
   }
 
   private CompletableFuture<?> observeUnpinning() {

@@ -1,17 +1,17 @@
 package lockstep.client.delivery;
 
-import java.lang.ref.Reference;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lockstep.client.core.ClientCore;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.function.DeliveredValues;
 import lockstep.protocol.ObjectName;
+import lockstep.value.PlainEncoding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +28,14 @@ public final class HeldDeliveries {
   /** The memory of the deliveries at which {@link DeletionDetector} first checks them. */
   private static final long MIN_ROUND_BYTES = 1 << 20;
 
-  /** {@code valueKey} is that of {@link DeliveredValues}, or null for a shared object. */
-  private record Entry(long byteCount, @Nullable Reference<?> valueKey) {}
-
   private final ClientMemoryBudget.Share memory;
   private final DeletionDetector deletionDetector;
-  private final Consumer<DeliveryLease> endListener = this::removeLease;
+  private final Consumer<DeliveryLease> endListener = this::handleLeaseEnd;
+  private final Function<ObjectName, LeaseList> listFactory;
 
-  // Guarded by this object's monitor. The leases of a channel are in the order of arrival.
-  private final Map<ObjectName, Map<DeliveryLease, Entry>> leasesByChannel = new HashMap<>();
-  private final ArrayDeque<Reference<?>> handledValueKeys = new ArrayDeque<>();
+  // Guarded by this object's monitor. Each list has a lease.
+  private final Map<ObjectName, LeaseList> leasesByChannel = new HashMap<>();
+  private final ArrayDeque<DeliveredValues.Entry> handledValues = new ArrayDeque<>();
   private int count;
   private int purgeCount = MIN_PURGE_COUNT;
   private long chargedBytes;
@@ -48,6 +46,7 @@ public final class HeldDeliveries {
   public HeldDeliveries(ClientCore core) {
 
     memory = core.getBudget().deliveries;
+    listFactory = channel -> new LeaseList(memory.forHolder(channel));
     deletionDetector = new DeletionDetector(core, this);
   }
 
@@ -63,27 +62,29 @@ public final class HeldDeliveries {
    *
    * @param uniqueValue the decoded value, or null if other deliveries can have the same object
    * @param heapBytes the estimated memory of the decoded value
+   * @param encoding what a transaction may copy in place of the value, while the lease is held
    */
   public DeliveryLease createLease(
-      DeliveryLease.Details details, @Nullable Object uniqueValue, long heapBytes) {
+      DeliveryLease.Details details,
+      @Nullable Object uniqueValue,
+      long heapBytes,
+      @Nullable PlainEncoding encoding) {
     DeliveryLease lease = new DeliveryLease(details, endListener);
-    Reference<?> valueKey =
-        uniqueValue == null ? null : DeliveredValues.addValue(uniqueValue, lease);
-    addLease(lease, new Entry(ClientMemoryBudget.OVERHEAD_BYTES + heapBytes, valueKey))
-        .forEach(DeliveryLease::revokeUnlessPinned);
+    lease.chargedBytes = ClientMemoryBudget.OVERHEAD_BYTES + heapBytes;
+    lease.valueEntry =
+        uniqueValue == null ? null : DeliveredValues.addValue(uniqueValue, lease, encoding);
+    addLease(lease).forEach(DeliveryLease::revokeUnlessPinned);
     return lease;
   }
 
   /** Returns the revoked leases to drop now. */
-  private synchronized List<DeliveryLease> addLease(DeliveryLease lease, Entry entry) {
+  private synchronized List<DeliveryLease> addLease(DeliveryLease lease) {
     if (isClosed) {
       return List.of();
     }
-    leasesByChannel
-        .computeIfAbsent(lease.getId().channel(), name -> new LinkedHashMap<>(2))
-        .put(lease, entry);
     boolean wasFull = memory.isFull();
-    chargeBudget(lease, entry.byteCount());
+    leasesByChannel.computeIfAbsent(lease.getId().channel(), listFactory).add(lease);
+    chargedBytes += lease.chargedBytes;
     // A consumer ends its leases by itself.
     if (!lease.isHandled() && chargedBytes >= nextRoundBytes) {
       nextRoundBytes = Long.MAX_VALUE;
@@ -101,30 +102,33 @@ public final class HeldDeliveries {
     return revokedLeases;
   }
 
-  private synchronized void removeLease(DeliveryLease lease) {
-    ObjectName channel = lease.getId().channel();
-    Map<DeliveryLease, Entry> leases = leasesByChannel.get(channel);
-    Entry entry = leases == null ? null : leases.remove(lease);
-    if (leases == null || entry == null) {
-      return;
+  private void handleLeaseEnd(DeliveryLease lease) {
+    if (lease.valueEntry != null) {
+      lease.valueEntry.dropEncoding();
     }
-    count--;
-    chargeBudget(lease, -entry.byteCount());
-    if (leases.isEmpty()) {
-      leasesByChannel.remove(channel);
-    }
-    // The object of a failed handler stays known, since work that it has left running may use it.
-    if (lease.isHandled() && !lease.isRevoked() && entry.valueKey() != null) {
-      handledValueKeys.add(entry.valueKey());
-      if (handledValueKeys.size() > MAX_HANDLED_VALUE_COUNT) {
-        DeliveredValues.removeValue(handledValueKeys.remove());
-      }
+    DeliveredValues.Entry expired = removeLease(lease);
+    if (expired != null) {
+      DeliveredValues.removeValue(expired);
     }
   }
 
-  private void chargeBudget(DeliveryLease lease, long byteCount) {
-    chargedBytes += byteCount;
-    memory.forHolder(lease.getId().channel()).addUsage(byteCount);
+  /** Returns the handled value that now counts as a copy, if there is one. */
+  private synchronized DeliveredValues.@Nullable Entry removeLease(DeliveryLease lease) {
+    LeaseList list = lease.list;
+    if (list == null) {
+      return null;
+    }
+    list.remove(lease);
+    count--;
+    chargedBytes -= lease.chargedBytes;
+    if (list.findOldest() == null) {
+      leasesByChannel.remove(lease.getId().channel());
+    }
+    // The object of a failed handler stays known, since work that it has left running may use it.
+    if (lease.isHandled() && !lease.isRevoked() && lease.valueEntry != null) {
+      handledValues.add(lease.valueEntry);
+    }
+    return handledValues.size() > MAX_HANDLED_VALUE_COUNT ? handledValues.remove() : null;
   }
 
   /**
@@ -137,26 +141,28 @@ public final class HeldDeliveries {
   private synchronized List<DeliveryLease> markClosed() {
     List<DeliveryLease> leases = streamLeases().toList();
     isClosed = true;
-    for (Map<DeliveryLease, Entry> entries : leasesByChannel.values()) {
-      entries.forEach((lease, entry) -> chargeBudget(lease, -entry.byteCount()));
+    for (LeaseList list : leasesByChannel.values()) {
+      list.listLeases().forEach(list::remove);
     }
     leasesByChannel.clear();
     count = 0;
+    chargedBytes = 0;
     // A consumer still reports a handler that succeeds after the close.
     return leases.stream().filter(lease -> !lease.isHandled()).toList();
   }
 
   private Stream<DeliveryLease> streamLeases() {
-    return leasesByChannel.values().stream().flatMap(leases -> leases.keySet().stream());
+    return leasesByChannel.values().stream().flatMap(list -> list.listLeases().stream());
   }
 
   public synchronized List<DeliveryLease> listLeases(ObjectName channel) {
-    return List.copyOf(leasesByChannel.getOrDefault(channel, Map.of()).keySet());
+    LeaseList list = leasesByChannel.get(channel);
+    return list == null ? List.of() : list.listLeases();
   }
 
   synchronized @Nullable DeliveryLease findOldestLease(ObjectName channel) {
-    Map<DeliveryLease, Entry> leases = leasesByChannel.get(channel);
-    return leases == null ? null : leases.keySet().iterator().next();
+    LeaseList list = leasesByChannel.get(channel);
+    return list == null ? null : list.findOldest();
   }
 
   synchronized List<ObjectName> listChannels() {

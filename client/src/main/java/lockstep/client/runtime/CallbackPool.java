@@ -3,8 +3,6 @@ package lockstep.client.runtime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +20,6 @@ public final class CallbackPool {
 
   /** The number of checks without progress after which a full pool is reported. */
   private static final long STALLED_CHECK_COUNT = 10_000 / CHECK_INTERVAL_MILLIS;
-
-  
 
   // Separate pools, because a callback of one kind often waits for a callback of another.
   static final CallbackPool FUTURES = new CallbackPool("lockstep-callback");
@@ -62,8 +58,6 @@ public final class CallbackPool {
     this.name = name;
     executor = new WorkerPool(Worker::new, PARALLELISM, TASKS_PER_WAKE_UP, this::scheduleCheck);
   }
-
-  
 
   /** Returns an executor whose tasks have the calling thread's context class loader. */
   Executor createExecutor() {

@@ -1,5 +1,6 @@
 package lockstep.client.runtime;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +103,7 @@ final class CycleHandOff {
     // A pool that fails to start a thread submits the error as a further task.
     while (!tasksByPool.isEmpty()) {
       WorkerPool pool = tasksByPool.keySet().iterator().next();
-      pool.addTasks(tasksByPool.remove(pool));
+      pool.addTasks(Objects.requireNonNull(tasksByPool.remove(pool)));
     }
   }
 

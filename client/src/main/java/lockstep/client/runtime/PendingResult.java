@@ -3,12 +3,11 @@ package lockstep.client.runtime;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import lockstep.client.session.ClientMemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ public final class PendingResult<T extends @Nullable Object> {
 
   /** The {@link #observer} once the outcome is set. */
   private static final Object COMPLETED = new Object();
+
   private final Executor callbackExecutor;
   private final ClientMemoryBudget.Share memory;
 

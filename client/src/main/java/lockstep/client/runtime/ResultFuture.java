@@ -1,14 +1,12 @@
 package lockstep.client.runtime;
 
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
-import lockstep.client.session.ClientMemoryBudget;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +62,8 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
   /** Returns a future that is done once this one is or can be completed. */
   private CompletableFuture<?> observeReadiness() {
     CompletableFuture<Boolean> readiness = new CompletableFuture<>();
-    var unused = Objects.requireNonNull(source).observeReadiness().thenRun(() -> readiness.complete(true));
+    var unused =
+        Objects.requireNonNull(source).observeReadiness().thenRun(() -> readiness.complete(true));
     var unusedHandle = handle((value, error) -> readiness.complete(true));
     return readiness;
   }

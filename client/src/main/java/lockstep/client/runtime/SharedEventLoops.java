@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lockstep.transport.NettyEventLoop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The I/O threads of all clients in this JVM. Clients that share one also share its wake-ups. A
@@ -15,8 +14,6 @@ public final class SharedEventLoops {
       Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
-  
-
   private SharedEventLoops() {}
 
   private static NettyEventLoop createLoop() {
@@ -26,8 +23,6 @@ public final class SharedEventLoops {
     CycleHandOff.install(loop);
     return loop;
   }
-
-  
 
   /** Returns the loop with the fewest clients, for one more. */
   public static synchronized NettyEventLoop acquire() {
@@ -53,7 +48,7 @@ public final class SharedEventLoops {
   public static void release(NettyEventLoop loop) {
     if (removeClient(loop)) {
       CycleHandOff.uninstall(loop);
-loop.close();
+      loop.close();
     }
   }
 

@@ -1,16 +1,14 @@
 package lockstep.client.runtime;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import lockstep.transport.NettyEventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerPool implements Executor {
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  
 
   private final ThreadFactory threadFactory;
   private final int tasksPerWakeUp;
@@ -110,7 +106,9 @@ public final class WorkerPool implements Executor {
 
   private boolean needsWorker() {
     long urgentCount =
-        backlogLimit == null ? getAddedCount() - getStartedCount() : backlogLimit.countUrgentTasks();
+        backlogLimit == null
+            ? getAddedCount() - getStartedCount()
+            : backlogLimit.countUrgentTasks();
     return urgentCount > (long) wakingCount * tasksPerWakeUp && !isSaturated();
   }
 
