@@ -11,6 +11,7 @@
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.printing])
   (:import [clojure.lang Var]
+           [java.time Duration]
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
            [lockstep.client.channel ChannelConsumer ConsumerOptions Delivery DeliveryHandler
@@ -72,6 +73,21 @@
   {:arglists '([client name xform? ex-handler? & {:keys [ttl-ms]}])}
   [client name & arguments]
   (open-channel client name (cons 'promise arguments)))
+
+(defn take-batch!
+  "Blocks until channel has a value, as <!! does, and returns a vector of it and the values that are
+  ready behind it: at most max-count, which is from 1 to 4,096. That takes one or two round trips.
+  Each value needs its own ack!. Returns nil once the channel is closed and has no value left.
+
+  With the option :timeout-ms, it returns an empty vector if no value has arrived by then."
+  [^RemoteChannel channel max-count & {:keys [timeout-ms] :as options}]
+  (check-channel channel)
+  (check-argument (and (pos-int? max-count) (<= max-count RemoteChannel/MAX_BATCH_SIZE))
+                  "a max-count from 1 to 4,096" max-count)
+  (check-argument (every? #{:timeout-ms} (keys options)) "no option other than :timeout-ms" options)
+  (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms)) "a positive integer as :timeout-ms" timeout-ms)
+  (some->> (.takeBatch channel (int max-count) (Duration/ofMillis (or timeout-ms Long/MAX_VALUE)))
+           (mapv #(.toPortValue ^Delivery %))))
 
 (defn ack!
   "Finishes the delivery that value identifies. Inside ls/dosync it is part of the transaction.

@@ -234,6 +234,14 @@
   ^CompletableFuture [handle]
   (execute-async handle Procedure/DELETE nil))
 
+(defn add-watch-async!
+  "As `add-watch`, but returns a `CompletableFuture` of nil, so that many watches share a round trip.
+  The watch gets each commit that starts after the future has completed. Replacing a watch blocks."
+  ^CompletableFuture [^ReferenceHandle handle key f]
+  (check-argument (instance? ReferenceHandle handle) "a Lockstep atom or ref" handle)
+  (check-argument (ifn? f) "a function" f)
+  (.addWatchAsync (.getStore handle) handle key f))
+
 (defn resolve-outcome
   "Finds out what became of an operation that threw `:lockstep/outcome-unknown`, or another error of
   Lockstep. `exception` is that error, or one that it caused, such as the `ExecutionException` of a

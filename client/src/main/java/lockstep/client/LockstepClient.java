@@ -294,6 +294,13 @@ public final class LockstepClient implements ClusterStore, Closeable {
   }
 
   @Override
+  public CompletableFuture<@Nullable Void> addWatchAsync(
+      ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    LocalTransaction.checkClusterAccess(target);
+    return watches.addWatchAsync(target, key, callback);
+  }
+
+  @Override
   public void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
     LocalTransaction.checkClusterAccess(target);
     watches.removeWatch(target, key);

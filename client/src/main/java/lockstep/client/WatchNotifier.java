@@ -2,6 +2,7 @@ package lockstep.client;
 
 import clojure.lang.IFn;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.WatchHandler;
@@ -33,7 +34,7 @@ final class WatchNotifier implements WatchHandler {
   private final ClientRuntime runtime;
   private final ClientMemoryBudget.Share memory;
   private final Consumer<WatchNotifier> endListener;
-  private final PendingResult<Boolean> started;
+  private final CompletableFuture<Supplier<Boolean>> started = new CompletableFuture<>();
   private volatile @Nullable Thread callbackThread;
 
   // Guarded by this.
@@ -63,10 +64,9 @@ final class WatchNotifier implements WatchHandler {
     this.key = key;
     this.callback = callback;
     this.endListener = endListener;
-    this.started = runtime.createPendingResult();
   }
 
-  /** Subscribes, and waits until the shard has confirmed it. */
+  /** Subscribes, without waiting for the shard. */
   void start() {
     Cancellable newSubscription =
         runtime
@@ -78,12 +78,25 @@ final class WatchNotifier implements WatchHandler {
         newSubscription.cancel();
       }
     }
-    awaitStart();
   }
 
   /** Waits for the outcome of {@link #start}, which any thread may have called. */
   void awaitStart() {
-    started.await();
+    var unused = started.join().get();
+  }
+
+  /** As {@link #awaitStart}, with a future that completes on a callback thread. */
+  CompletableFuture<@Nullable Void> observeStart() {
+    PendingResult<@Nullable Void> pending = runtime.createPendingResult();
+    var unused =
+        started.thenRun(
+            () ->
+                pending.complete(
+                    () -> {
+                      awaitStart();
+                      return null;
+                    }));
+    return pending.toFuture();
   }
 
   /**

@@ -4,6 +4,7 @@ import clojure.lang.IFn;
 import clojure.lang.IMapEntry;
 import clojure.lang.IPersistentMap;
 import clojure.lang.PersistentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.handle.ErrorType;
@@ -25,12 +26,23 @@ final class WatchRegistry {
 
   /** Adds or replaces a watch. It gets every commit that starts after this returns. */
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    startWatch(target, key, callback).awaitStart();
+  }
+
+  /** As {@link #addWatch}, but waits only if it replaces a watch. */
+  CompletableFuture<@Nullable Void> addWatchAsync(
+      ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    return startWatch(target, key, callback).observeStart();
+  }
+
+  private WatchNotifier startWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     while (true) {
       WatchNotifier existing = findWatch(target, key);
-      if (existing == null
-          ? tryStartWatch(target, key, callback)
-          : tryReplaceCallback(existing, callback)) {
-        return;
+      WatchNotifier started = existing == null ? tryStartWatch(target, key, callback) : null;
+      if (started != null) {
+        return started;
+      } else if (existing != null && tryReplaceCallback(existing, callback)) {
+        return existing;
       }
     }
   }
@@ -54,9 +66,10 @@ final class WatchRegistry {
     return false;
   }
 
-  /** Returns false if another thread has added a watch with {@code key} first. */
+  /** Returns null if another thread has added a watch with {@code key} first. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean tryStartWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+  private @Nullable WatchNotifier tryStartWatch(
+      ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     ClientRuntime.throwIfRefused(
         runtime.getCore().getBudget().watches.forHolder(target.getName()).findRefusal(),
         () -> "adding a watch to " + target);
@@ -67,10 +80,10 @@ final class WatchRegistry {
             PersistentHashMap.EMPTY.assoc(key, watch),
             (current, unused) -> current.containsKey(key) ? current : current.assoc(key, watch));
     if (watches.valAt(key) != watch) {
-      return false;
+      return null;
     }
     watch.start();
-    return true;
+    return watch;
   }
 
   /** Ends a watch. It still gets the commits that precede this call, unless it removes itself. */

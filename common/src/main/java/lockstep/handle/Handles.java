@@ -1,10 +1,13 @@
 package lockstep.handle;
 
+import clojure.lang.AFn;
+import clojure.lang.IFn;
 import clojure.lang.ISeq;
 import clojure.lang.RT;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -15,6 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** Functions on handles that the client and the transaction runtime share. */
 public final class Handles {
   private Handles() {}
+
+  /** Returns a Clojure watch function that passes the old and the new value to {@code listener}. */
+  static <T extends @Nullable Object> IFn convertWatchListener(BiConsumer<T, T> listener) {
+    return new AFn() {
+      @Override
+      @SuppressWarnings("unchecked")
+      public @Nullable Object invoke(Object key, Object handle, Object oldValue, Object newValue) {
+        listener.accept((T) oldValue, (T) newValue);
+        return null;
+      }
+    };
+  }
 
   /** Returns the kind and the name for a message, as in {@code atom "driver/7"}. */
   public static String describe(Handle handle) {

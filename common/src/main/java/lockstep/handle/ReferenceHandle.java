@@ -100,19 +100,12 @@ public interface ReferenceHandle<T extends @Nullable Object> extends Handle, IRe
    * in commit order, until {@link #removeWatch} is called with {@code key}.
    */
   default void watch(Object key, BiConsumer<T, T> listener) {
-    getStore()
-        .addWatch(
-            this,
-            key,
-            new AFn() {
-              @Override
-              @SuppressWarnings("unchecked")
-              public @Nullable Object invoke(
-                  Object watchKey, Object handle, Object oldValue, Object newValue) {
-                listener.accept((T) oldValue, (T) newValue);
-                return null;
-              }
-            });
+    getStore().addWatch(this, key, Handles.convertWatchListener(listener));
+  }
+
+  /** As {@link #watch}. The watch gets each commit that starts after the future has completed. */
+  default CompletableFuture<@Nullable Void> watchAsync(Object key, BiConsumer<T, T> listener) {
+    return getStore().addWatchAsync(this, key, Handles.convertWatchListener(listener));
   }
 
   @Override

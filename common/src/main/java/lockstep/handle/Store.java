@@ -50,6 +50,9 @@ public interface Store extends StoreMarker {
 
   void addWatch(ReferenceHandle<?> target, @Nullable Object key, IFn callback);
 
+  CompletableFuture<@Nullable Void> addWatchAsync(
+      ReferenceHandle<?> target, @Nullable Object key, IFn callback);
+
   void removeWatch(ReferenceHandle<?> target, @Nullable Object key);
 
   IPersistentMap getWatches(ReferenceHandle<?> target);

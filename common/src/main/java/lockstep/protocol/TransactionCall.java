@@ -56,7 +56,7 @@ public record TransactionCall(
 
   private static final int USUAL_MARK_BYTES = 32;
 
- private static final Codec<TransactionCall> FIELDS = Codec.of(TransactionCall.class);
+  private static final Codec<TransactionCall> FIELDS = Codec.of(TransactionCall.class);
 
   /**
    * Returns the payload of the request. That is {@link #payload} itself if it has no deliveries.

@@ -1,7 +1,8 @@
 (ns lockstep.function.promotion-test
   (:require [clojure.test :refer [deftest is testing]]
             [lockstep.function.support :refer [client-codec encode-call run-shipped swap-bytes]])
-  (:import (lockstep.function CapturedCall DeliveredValues TestServer)))
+  (:import (lockstep.function CapturedCall DeliveredValues TestServer)
+           (lockstep.value TestHandles)))
 
 (set! *warn-on-reflection* true)
 
@@ -59,3 +60,22 @@
         values (object-array [(create-lookup {:table (create-table) :task task}) task])
         get-size #(alength (.payload (.call (.encodeTransaction TestServer/ENCODER values false))))]
     (is (< (last (repeatedly 100 get-size)) 100))))
+
+(deftest copied-encoding-of-a-taken-value-gives-the-same-call
+  (let [create-handles (fn [handle-count] (mapv #(TestHandles/createAtom (str "a/" %)) (range handle-count)))
+        encode-task (fn [task] (.encodeTransaction TestServer/ENCODER (object-array [(fn [] task)]) false))]
+    (doseq [[is-plain value] [[true {:id 1 :text "x" :nested ^:m [#{:a} (list 1.5 nil)] :handles (create-handles 3)}]
+                              [true {:handles (create-handles 17)}]
+                              [true {:items (vec (range 64))}]
+                              [false {:date (java.util.Date. 0)}]
+                              [false [(byte-array 1)]]]
+            :let [bytes (.encode client-codec value)
+                  [^CapturedCall copied ^CapturedCall encoded]
+                  (for [copies? [true false]
+                        :let [decoded (.decodeAndMeasure client-codec bytes)]]
+                    (do (is (= is-plain (some? (.encoding decoded))))
+                        (DeliveredValues/addValue (.value decoded) :lease (when copies? (.encoding decoded)))
+                        (encode-task (.value decoded))))]]
+      (is (= (seq (.payload (.call encoded))) (seq (.payload (.call copied)))))
+      (is (= (.handles encoded) (.handles copied)))
+      (is (= (.unlistedHandles encoded) (.unlistedHandles copied))))))

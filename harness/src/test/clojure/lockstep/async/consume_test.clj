@@ -254,3 +254,61 @@
     (start-thread #(deliver consumer (lsa/consume channel (fn [_] (deliver handler-result (apply-rate!))))))
     (is (= 9 (await-value handler-result)))
     (.close ^java.io.Closeable (await-value consumer))))
+
+(deftest sole-handler-that-has-acknowledged-takes-the-next-value-itself
+  (let [channel (open-filled (map vector (range 20)))
+        observed (atom [])]
+    (consume-all channel
+                 (fn [value]
+                   (lsa/ack! channel value)
+                   (let [following (a/<!! channel)]
+                     (swap! observed conj value following)
+                     (lsa/ack! channel following)))
+                 {})
+    (is (= (map vector (range 20)) @observed))))
+
+(deftest handlers-that-continue-after-their-acknowledgement-leave-values-to-other-takers
+  (let [channel (open-filled (map vector (range 6)))
+        acknowledged (CountDownLatch. 2)
+        release (promise)
+        handled (atom [])]
+    (with-open [_ (lsa/consume channel
+                               (fn [value]
+                                 (swap! handled conj value)
+                                 (lsa/ack! channel value)
+                                 (.countDown acknowledged)
+                                 @release)
+                               {:concurrency 2})]
+      (.await acknowledged)
+      (let [values (vec (repeatedly 4 #(take-value channel)))]
+        (is (= [[2] [3] [4] [5]] (sort values)))
+        (is (= [1 1 1 1] (map #(lsa/delivery-count channel %) values)))
+        (run! #(lsa/ack! channel %) values))
+      (deliver release nil)
+      (a/>!! channel [6])
+      (wait-until #(= 3 (count @handled))))
+    (is (= [[0] [1] [6]] (sort @handled)))))
+
+(deftest batch-take-returns-the-ready-values-in-order
+  (let [channel (open-filled (map vector (range 10)))
+        take-all (fn [expected-count]
+                   (loop [values []]
+                     (if (< (count values) expected-count)
+                       (recur (into values (lsa/take-batch! channel (min 4 (- expected-count (count values))))))
+                       values)))
+        values (take-all 7)]
+    (is (= (map vector (range 7)) values))
+    (is (= {:buffered 3 :held 7} (select-keys (lsa/get-stats channel) [:buffered :held])))
+    (run! #(lsa/ack! channel %) values)
+    (let [deliveries (lsa/take-batch! (lsa/deliveries channel) 100)]
+      (is (seq deliveries))
+      (is (= (take (count deliveries) [[7] [8] [9]]) (map deref deliveries)))
+      (run! #(lsa/nack! channel %) deliveries))
+    (run! #(lsa/ack! channel %) (take-all 3))
+    (is (= [] (lsa/take-batch! channel 100 :timeout-ms 20)))
+    (a/>!! channel [10])
+    (is (= {:buffered 1 :held 0} (select-keys (lsa/get-stats channel) [:buffered :held])))
+    (a/close! channel)
+    (is (= [[10]] (lsa/take-batch! (lsa/auto-ack channel) 100)))
+    (is (nil? (lsa/take-batch! channel 100)))
+    (is (thrown? IllegalArgumentException (lsa/take-batch! channel 4097)))))

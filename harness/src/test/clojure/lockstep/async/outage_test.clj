@@ -42,7 +42,7 @@
     (let [target (ls/atom client (create-name))
           call-count 8
           catch-failure #(try (add-watch target :key vector) (catch clojure.lang.ExceptionInfo e e))
-          own-timeout? #(re-find #"tryStartWatch" (apply str (.getStackTrace ^Throwable %)))]
+          own-timeout? #(not (re-find #"tryReplaceCallback" (apply str (.getStackTrace ^Throwable %))))]
       (run! #(testing/kill-server! *cluster* %) [0 1])
       (let [failures (mapv deref (vec (repeatedly call-count #(future (catch-failure)))))]
         (run! #(testing/restart-server! *cluster* %) [0 1])

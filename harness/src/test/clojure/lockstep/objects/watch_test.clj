@@ -60,3 +60,16 @@
       (is (some? (try-add-watch)))
       (run! deref pollers)
       (remove-watch target :key))))
+
+(deftest asynchronous-watch-gets-the-commits-after-its-future
+  (let [targets (vec (repeatedly 20 #(create-atom 0)))
+        events (atom #{})
+        record-event (fn [_ target _ value] (swap! events conj [target value]))]
+    (is (every? nil? (mapv deref (mapv #(ls/add-watch-async! % :key record-event) targets))))
+    (run! #(swap! % inc) targets)
+    (is (fixture/wait-until #(= (set (map vector targets (repeat 1))) @events)))
+    (let [absent (ls/atom client (generate-name))
+          failure (try @(ls/add-watch-async! absent :key record-event)
+                       (catch java.util.concurrent.ExecutionException e (ex-cause e)))]
+      (is (= :lockstep/not-found (:type (ex-data failure))))
+      (is (empty? (.getWatches ^clojure.lang.IRef absent))))))

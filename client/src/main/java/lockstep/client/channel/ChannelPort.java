@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.Selection;
 import lockstep.client.runtime.LocalTransaction;
-import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.handle.PutOptions;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ public final class ChannelPort {
       PortCallback.deliver(callback, () -> acceptValue(channel, outcome));
       return;
     }
-    Delivery<?> delivery = decodeOrSkip(channel, taken);
+    Delivery<?> delivery = channel.decodeOrSkip(taken);
     if (delivery == null) {
       restart.run();
     } else {
@@ -63,7 +62,7 @@ public final class ChannelPort {
       if (!(outcome instanceof TakeOutcome.Taken taken)) {
         return acceptValue(channel, outcome);
       }
-      Delivery<?> delivery = decodeOrSkip(channel, taken);
+      Delivery<?> delivery = channel.decodeOrSkip(taken);
       if (delivery != null) {
         return delivery.toPortValue();
       }
@@ -73,18 +72,6 @@ public final class ChannelPort {
   private static @Nullable Object acceptValue(RemoteChannel<?> channel, TakeOutcome outcome) {
     Delivery<?> delivery = channel.accept(outcome);
     return delivery == null ? null : delivery.toPortValue();
-  }
-
-  /** Returns null, after reporting the error, for a value that this process cannot decode. */
-  private static @Nullable Delivery<?> decodeOrSkip(
-      RemoteChannel<?> channel, TakeOutcome.Taken taken) {
-    try {
-      return channel.decode(taken);
-    } catch (Throwable e) {
-      UncaughtErrors.reportError(e);
-      channel.giveBackUndecodable(taken);
-      return null;
-    }
   }
 
   /** Takes without waiting for a value; returns null if there is none. */

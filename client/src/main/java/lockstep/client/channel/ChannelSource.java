@@ -2,11 +2,10 @@ package lockstep.client.channel;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import lockstep.client.core.ConsumerWindow;
+import lockstep.client.core.WindowHandler;
 import lockstep.client.runtime.ClientRuntime;
-import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
-import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
@@ -28,10 +27,8 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
   }
 
   @Override
-  public Cancellable startTake(Consumer<TakeOutcome> receiver) {
-    LocalTransaction.checkClusterAccess(source);
-    return source.channels.core.takeForConsumer(
-        source.getName(), TakeOutcome.createHandler(receiver));
+  public ConsumerWindow openWindow(WindowHandler handler) {
+    return source.channels.core.openWindow(source.getName(), handler);
   }
 
   @Override

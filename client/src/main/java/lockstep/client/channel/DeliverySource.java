@@ -1,7 +1,7 @@
 package lockstep.client.channel;
 
-import java.util.function.Consumer;
-import lockstep.client.session.Cancellable;
+import lockstep.client.core.ConsumerWindow;
+import lockstep.client.core.WindowHandler;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.protocol.DeliveredValue;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +11,8 @@ public interface DeliverySource<T> {
   /** Returns what the taken values are charged to. */
   ClientMemoryBudget.Share getDeliveryBudget();
 
-  /** Starts a take, whose outcome {@code receiver} gets on the event loop. */
-  Cancellable startTake(Consumer<TakeOutcome> receiver);
+  /** Opens a window of the size 0. */
+  ConsumerWindow openWindow(WindowHandler handler);
 
   /**
    * Decodes a new copy of {@code taken}, with a new lease, for a handler.

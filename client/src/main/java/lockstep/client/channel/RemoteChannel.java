@@ -2,12 +2,10 @@ package lockstep.client.channel;
 
 import clojure.lang.IFn;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.client.core.ClientCore;
@@ -16,6 +14,7 @@ import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
+import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.ClientSession;
@@ -44,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * The other operations have the client's timeout, and throw {@link LockstepException}.
  */
 public final class RemoteChannel<T> implements ChannelHandle {
+  public static final int MAX_BATCH_SIZE = 4096;
+
   /** Keeps a value that this client cannot decode from blocking the values behind it. */
   private static final Duration UNDECODABLE_VALUE_DELAY = Duration.ofSeconds(5);
 
@@ -249,6 +250,44 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return accept(awaitTake(timeout));
   }
 
+  /**
+   * Waits for one value as {@link #take(Duration)} does, and returns it with those that are ready
+   * behind it. That takes one or two round trips. A value that cannot be decoded is given back, and
+   * its error goes to the uncaught exception handler.
+   *
+   * @param maxCount from 1 to {@link #MAX_BATCH_SIZE}
+   * @return no delivery after {@code timeout}, and null once the channel is closed and has none
+   *     left
+   */
+  public @Nullable List<Delivery<T>> takeBatch(int maxCount, Duration timeout)
+      throws InterruptedException {
+    if (maxCount < 1 || maxCount > MAX_BATCH_SIZE) {
+      throw new IllegalArgumentException(
+          "a batch take has a maxCount from 1 to " + MAX_BATCH_SIZE + ", not " + maxCount);
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<TakeOutcome> outcomes =
+          BatchTake.awaitOutcomes(
+              this, maxCount, timeout.minusNanos(System.nanoTime() - startNanos));
+      List<Delivery<T>> deliveries = new ArrayList<>();
+      for (TakeOutcome outcome : outcomes) {
+        Delivery<T> delivery =
+            outcome instanceof TakeOutcome.Taken taken ? decodeOrSkip(taken) : null;
+        if (delivery != null) {
+          deliveries.add(delivery);
+        }
+      }
+      TakeOutcome first = outcomes.get(0);
+      if (!deliveries.isEmpty() || first instanceof TakeOutcome.Empty) {
+        return deliveries;
+      } else if (!(first instanceof TakeOutcome.Taken)) {
+        var unused = accept(first);
+        return null;
+      }
+    }
+  }
+
   /** Throws if the client is closed, or has no memory for a further take. */
   void requireTakeAdmission() {
     channels.requireOpen(this::describeTake);
@@ -268,26 +307,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   /** Takes a value. The timeout or an interrupt cancels the take, unless a value is under way. */
   TakeOutcome awaitTake(Duration timeout) throws InterruptedException {
-    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
-    Cancellable take = startTake(outcome::complete);
-    try {
-      return outcome.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      take.cancel();
-      return outcome.join();
-    } catch (InterruptedException e) {
-      take.cancel();
-      if (outcome.join() instanceof TakeOutcome.Empty) {
-        throw e;
-      }
-      Thread.currentThread().interrupt();
-      return outcome.join();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("a take outcome is never exceptional", e);
-    }
+    return BatchTake.awaitOutcomes(this, 1, timeout).get(0);
   }
 
   /**
@@ -328,11 +348,22 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
   }
 
-  void giveBackUndecodable(TakeOutcome.Taken taken) {
+  /** Returns null, after reporting the error, for a value that this process cannot decode. */
+  @Nullable Delivery<T> decodeOrSkip(TakeOutcome.Taken taken) {
+    try {
+      return decode(taken);
+    } catch (Throwable e) {
+      UncaughtErrors.reportError(e);
+      giveBackUndecodable(taken);
+      return null;
+    }
+  }
+
+  private void giveBackUndecodable(TakeOutcome.Taken taken) {
     submitUnanswered(new Operation.DelayedNack(taken.delivered().id(), UNDECODABLE_VALUE_DELAY));
   }
 
-  Delivery<T> decode(TakeOutcome.Taken taken) {
+  private Delivery<T> decode(TakeOutcome.Taken taken) {
     Delivery<T> delivery = Deliveries.createDelivery(this, taken, null, /* isHandled= */ false);
     if (isAutoAck() && !delivery.getId().isPromised()) {
       submitUnanswered(new Operation.Ack(delivery.getId()));

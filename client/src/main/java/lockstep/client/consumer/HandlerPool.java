@@ -55,6 +55,11 @@ final class HandlerPool implements Executor {
     workers.execute(() -> runTask(task));
   }
 
+  /** As {@link WorkerPool#executeNext}. */
+  void executeNext(Runnable task) {
+    workers.executeNext(() -> runTask(task));
+  }
+
   boolean ownsCurrentThread() {
     return equals(CURRENT.get());
   }

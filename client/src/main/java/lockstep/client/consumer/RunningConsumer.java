@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import lockstep.client.channel.ChannelConsumer;
@@ -13,14 +15,17 @@ import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.DeliverySource;
 import lockstep.client.channel.TakeOutcome;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.ConsumerWindow;
+import lockstep.client.core.TakerEpoch;
+import lockstep.client.core.WindowHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.Waits;
-import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -37,10 +42,15 @@ public final class RunningConsumer implements ChannelConsumer {
   /** How long {@link #close} waits for a handler's future, which probably is the caller. */
   private static final long RESULT_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** How long a stopped consumer waits for the shard to cancel its takes, which may get a value. */
+  /** How long a stopped consumer waits for the shard to close its window, which may get a value. */
   private static final long CANCELLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long CLOSE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A value that arrived early goes back once it has waited for one or two such periods. */
+  private static final long EARLY_VALUE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long BUDGET_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ClientRuntime runtime;
   private final DeliverySource<?> source;
@@ -55,7 +65,12 @@ public final class RunningConsumer implements ChannelConsumer {
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
   // Guarded by this object's monitor.
-  private final Set<PendingTake> takes = new LinkedHashSet<>();
+  private @Nullable ConsumerWindow window;
+
+  /**
+   * The values that wait for a handler. Those beyond the capacity are <i>early</i>: they replace
+   * values that were settled by handlers which still run.
+   */
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
 
   /** The values whose {@link Operation.StartAttempt} is in flight. They count as running. */
@@ -70,9 +85,22 @@ public final class RunningConsumer implements ChannelConsumer {
   private int runningCount;
   private int overdueCount;
 
-  /** Acks and nacks in flight, and dead-letter moves that have released their slots. */
+  /** Acks and nacks in flight. */
   private int settlingCount;
 
+  /** The values whose work has released its slot, such as dead-letter moves. */
+  private int detachedCount;
+
+  /** The early values that went back. The window regains one unit when a handler ends. */
+  private int returnedCount;
+
+  /** How many values have left the front of {@link #prefetched}. */
+  private long startedCount;
+
+  private int windowSize;
+  private boolean isEarlyValueCheckScheduled;
+  private boolean isPaused;
+  private boolean isWindowClosed;
   private boolean isDrained;
   private boolean isStopping;
   private boolean isEndScheduled;
@@ -94,6 +122,7 @@ public final class RunningConsumer implements ChannelConsumer {
 
   synchronized void start() {
     runningConsumers.add(this);
+    window = source.openWindow(new WindowEvents());
     advance();
   }
 
@@ -170,8 +199,11 @@ public final class RunningConsumer implements ChannelConsumer {
   public synchronized void stop() {
     if (!isStopping) {
       isStopping = true;
-      // The takes end first, or they would get the values that go back.
-      List.copyOf(takes).forEach(PendingTake::cancel);
+      // The window closes first, or it would get the values that go back. That of a closed client
+      // fails before it is returned.
+      if (window != null) {
+        window.close();
+      }
       List<TakeOutcome.Taken> unstartedValues = List.copyOf(startingValues);
       startingValues.clear();
       unstartedValues.forEach(this::cancelAttempt);
@@ -179,39 +211,100 @@ public final class RunningConsumer implements ChannelConsumer {
     }
   }
 
-  /** Starts handlers and takes up to the limits, or ends the consumer. */
+  private ConsumerWindow getWindow() {
+    return Objects.requireNonNull(window, "window");
+  }
+
+  private int getConcurrency() {
+    return options.concurrency() - Math.max(overdueCount - MAX_UNCOUNTED_OVERDUE_HANDLERS, 0);
+  }
+
+  private int countEarlyValues() {
+    return prefetched.size() - Math.max(options.concurrency() - runningCount, 0) - prefetchCount;
+  }
+
   private void advance() {
-    int concurrency =
-        options.concurrency() - Math.max(overdueCount - MAX_UNCOUNTED_OVERDUE_HANDLERS, 0);
+    advance(executor);
+  }
+
+  /**
+   * Adjusts the window and starts handlers up to the limits, or ends the consumer.
+   *
+   * @param firstExecutor runs the first handler that starts
+   */
+  private void advance(Executor firstExecutor) {
+    int concurrency = getConcurrency();
     boolean givesBack = isStopping || concurrency <= 0;
-    while (!prefetched.isEmpty() && (givesBack || runningCount < concurrency)) {
+    // The size precedes the requests of the handlers, and the values that go back.
+    adjustWindow(concurrency);
+    if (givesBack) {
+      returnEarlyValues(countEarlyValues());
+    }
+    for (Executor next = firstExecutor;
+        !prefetched.isEmpty() && (givesBack || runningCount < concurrency);
+        next = executor) {
       TakeOutcome.Taken taken = prefetched.remove();
+      startedCount++;
       if (givesBack) {
-        chargeBudget(taken, -1);
-        giveBack(taken);
+        giveBack(taken, /* isEarly= */ false);
       } else {
         runningCount++;
-        startAttempt(taken);
+        startAttempt(taken, next);
       }
     }
-    int capacity = concurrency <= 0 ? 0 : concurrency + prefetchCount;
-    int expectedTakeCount = capacity - prefetched.size() - runningCount;
-    // Each refill is a logged request, so it waits until half of the demand has been used. A small
-    // one waits for all of it, which limits a backlogged consumer to one refill per round trip.
-    int refillCount = expectedTakeCount - takes.size();
-    boolean isRefillDue = takes.isEmpty() || refillCount >= Math.max(takes.size(), capacity / 4);
-    while (isRefillDue && !isStopping && !isDrained && takes.size() < expectedTakeCount) {
-      PendingTake take = new PendingTake();
-      takes.add(take);
-      take.request = source.startTake(outcome -> handleTake(take, outcome));
+    if (!isEarlyValueCheckScheduled && countEarlyValues() > 0) {
+      isEarlyValueCheckScheduled = true;
+      long arrivedCount = startedCount + prefetched.size();
+      runtime.getCore().schedule(EARLY_VALUE_CHECK_NANOS, () -> checkEarlyValues(arrivedCount));
     }
-    boolean isIdle = runningCount + settlingCount == 0;
-    if (isIdle && takes.isEmpty() && (isStopping || concurrency > 0)) {
+    endIfDue(concurrency);
+  }
+
+  private void adjustWindow(int concurrency) {
+    returnedCount = Math.min(returnedCount, runningCount);
+    long capacity = (long) concurrency + prefetchCount;
+    // A sole handler that settles its value and then takes from the channel must get the next one.
+    boolean isSoleHandlerBusy = capacity == 1 && runningCount + prefetched.size() > 0;
+    int size =
+        concurrency <= 0 || isSoleHandlerBusy || isDrained || isPaused
+            ? 0
+            : (int)
+                Math.min(Math.max(capacity - returnedCount, 0) + detachedCount, Integer.MAX_VALUE);
+    if (size != windowSize && !isStopping) {
+      windowSize = size;
+      getWindow().setSize(size);
+    }
+  }
+
+  private void endIfDue(int concurrency) {
+    boolean isIdle = runningCount + settlingCount + detachedCount == 0;
+    if (isIdle && isWindowClosed) {
       end();
+    } else if (isIdle && isDrained && concurrency > 0 && !isStopping) {
+      stop();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
       isEndScheduled = true;
       runtime.getCore().schedule(CANCELLATION_TIMEOUT_NANOS, this::endUnlessSettling);
       runtime.getCore().schedule(runtime.getTimeoutNanos(), this::end);
+    }
+  }
+
+  /** Lets other workers have early values, if some of the first {@code arrivedCount} still wait. */
+  private synchronized void checkEarlyValues(long arrivedCount) {
+    isEarlyValueCheckScheduled = false;
+    int overdueValueCount =
+        (int) Math.min(countEarlyValues(), Math.max(arrivedCount - startedCount, 0));
+    if (overdueValueCount > 0) {
+      returnedCount += overdueValueCount;
+      adjustWindow(getConcurrency());
+      returnEarlyValues(overdueValueCount);
+    }
+    advance();
+  }
+
+  private void returnEarlyValues(int count) {
+    for (int index = 0; index < count; index++) {
+      giveBack(prefetched.removeLast(), /* isEarly= */ true);
     }
   }
 
@@ -220,11 +313,11 @@ public final class RunningConsumer implements ChannelConsumer {
    * a value that has crashed its worker from one that the worker never ran. That is skipped if the
    * attempts are unlimited and the attempt number is known.
    */
-  private void startAttempt(TakeOutcome.Taken taken) {
+  private void startAttempt(TakeOutcome.Taken taken, Executor handlerExecutor) {
     DeliveryId id = taken.delivered().id();
     if (id.isPromised()
         || (options.maxAttempts() == Integer.MAX_VALUE && taken.delivered().deliveryCount() == 1)) {
-      runHandler(taken, 1);
+      handlerExecutor.execute(new Work(taken, 1));
       return;
     }
     startingValues.add(taken);
@@ -252,7 +345,7 @@ public final class RunningConsumer implements ChannelConsumer {
       return;
     }
     if (result instanceof Result.AttemptStarted started) {
-      runHandler(taken, started.attemptNumber());
+      executor.execute(new Work(taken, started.attemptNumber()));
     } else {
       cancelAttempt(taken);
       advance();
@@ -261,20 +354,11 @@ public final class RunningConsumer implements ChannelConsumer {
 
   private void cancelAttempt(TakeOutcome.Taken taken) {
     runningCount--;
-    chargeBudget(taken, -1);
-    giveBack(taken);
-  }
-
-  private void runHandler(TakeOutcome.Taken taken, int attemptNumber) {
-    executor.execute(
-        () -> {
-          chargeBudget(taken, -1);
-          processor.process(taken, attemptNumber, executor, new Work(taken, attemptNumber));
-        });
+    giveBack(taken, /* isEarly= */ false);
   }
 
   private synchronized void endUnlessSettling() {
-    if (settlingCount == 0) {
+    if (settlingCount + detachedCount == 0) {
       end();
     }
   }
@@ -287,23 +371,68 @@ public final class RunningConsumer implements ChannelConsumer {
     }
   }
 
-  private synchronized void handleTake(PendingTake take, TakeOutcome outcome) {
-    takes.remove(take);
-    if (outcome instanceof TakeOutcome.Taken taken) {
+  /** Receives the events of the window, on the event loop. */
+  private final class WindowEvents implements WindowHandler {
+    @Override
+    public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+      TakeOutcome.Taken taken = new TakeOutcome.Taken(delivery, epoch);
       chargeBudget(taken, 1);
-      prefetched.add(taken);
-      prefetchCount =
-          (int) Math.min(options.prefetch(), memory.countPrefetchItems(taken.countPayloadBytes()));
-    } else if (outcome instanceof TakeOutcome.Drained) {
-      isDrained = true;
-    } else if (outcome instanceof TakeOutcome.Failed failed && !isStopping) {
-      reportError(ClientRuntime.createException(failed.failure(), "consuming " + source));
-      if (failed.isOverLimit()) {
-        pauseTake();
-      } else {
-        stop();
+      synchronized (RunningConsumer.this) {
+        prefetched.add(taken);
+        adjustPrefetchCount(taken.countPayloadBytes());
+        advance();
       }
     }
+
+    @Override
+    public void handleDrained() {
+      synchronized (RunningConsumer.this) {
+        windowSize = 0;
+        isDrained = true;
+        advance();
+      }
+    }
+
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      synchronized (RunningConsumer.this) {
+        windowSize = 0;
+        if (isStopping) {
+          return;
+        }
+        reportError(ClientRuntime.createException(failure, "consuming " + source));
+        if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
+          isPaused = true;
+          runtime.getCore().schedule(BUDGET_PAUSE_NANOS, RunningConsumer.this::endPause);
+        } else {
+          stop();
+        }
+      }
+    }
+
+    @Override
+    public void handleClosed() {
+      synchronized (RunningConsumer.this) {
+        isWindowClosed = true;
+        stop();
+        advance();
+      }
+    }
+  }
+
+  /** Ignores a small increase of the limit, because each change of the window is a request. */
+  private void adjustPrefetchCount(int payloadBytes) {
+    int count =
+        options.prefetch() == 0
+            ? 0
+            : (int) Math.min(options.prefetch(), memory.countPrefetchItems(payloadBytes));
+    if (count < prefetchCount || count == options.prefetch() || count - count / 8 > prefetchCount) {
+      prefetchCount = count;
+    }
+  }
+
+  private synchronized void endPause() {
+    isPaused = false;
     advance();
   }
 
@@ -313,21 +442,18 @@ public final class RunningConsumer implements ChannelConsumer {
     memory.addUsage(sign * byteCount);
   }
 
-  /** Keeps a take's share of the capacity unused for one second. */
-  private void pauseTake() {
-    PendingTake take = new PendingTake();
-    Runnable resumption = () -> handleTake(take, new TakeOutcome.Empty());
-    take.request = resumption::run;
-    takes.add(take);
-    runtime.getCore().schedule(TimeUnit.SECONDS.toNanos(1), resumption);
-  }
-
   private void reportError(Throwable error) {
     executor.execute(() -> processor.reportError(error));
   }
 
-  private void giveBack(TakeOutcome.Taken taken) {
-    settle(new Operation.Nack(taken.delivered().id(), false), this::handleSettled);
+  /** Only an early value keeps its delivery count, since no option has asked for it. */
+  private void giveBack(TakeOutcome.Taken taken, boolean isEarly) {
+    DeliveryId id = taken.delivered().id();
+    chargeBudget(taken, -1);
+    settle(
+        isEarly ? new Operation.ReturnUnseen(id) : new Operation.Nack(id, false),
+        this::handleSettled);
+    getWindow().releaseValue(id);
   }
 
   private void settle(Operation operation, Runnable onSettled) {
@@ -344,14 +470,28 @@ public final class RunningConsumer implements ChannelConsumer {
   }
 
   /** The work on one delivery. It counts as running until it releases its slot. */
-  private final class Work implements DeliveryProcessor.Progress {
+  private final class Work implements Runnable, DeliveryProcessor.Progress {
     private final TakeOutcome.Taken taken;
     private final int attemptNumber;
     private boolean hasSlot = true;
 
+    /** The thread of {@link #run}, until that returns. Only that thread finds itself here. */
+    private @Nullable Thread startingThread;
+
     Work(TakeOutcome.Taken taken, int attemptNumber) {
       this.taken = taken;
       this.attemptNumber = attemptNumber;
+    }
+
+    @Override
+    public void run() {
+      chargeBudget(taken, -1);
+      startingThread = Thread.currentThread();
+      try {
+        processor.process(taken, attemptNumber, executor, this);
+      } finally {
+        startingThread = null;
+      }
     }
 
     @Override
@@ -360,7 +500,7 @@ public final class RunningConsumer implements ChannelConsumer {
         if (hasSlot) {
           hasSlot = false;
           runningCount--;
-          settlingCount++;
+          detachedCount++;
           advance();
         }
       }
@@ -392,15 +532,18 @@ public final class RunningConsumer implements ChannelConsumer {
           long delayMillis = processor.outageBackoff.getDelayMillis();
           settle(new Operation.Postpone(id, delayMillis), RunningConsumer.this::handleSettled);
         }
+        getWindow().releaseValue(id);
         if (hasSlot) {
           hasSlot = false;
           runningCount--;
+          returnedCount = Math.max(returnedCount - 1, 0);
         } else {
-          settlingCount--;
+          detachedCount--;
         }
         // The handler may have given its value back.
         isDrained = false;
-        advance();
+        // This is the last step of run, so that thread is free for the next value.
+        advance(Thread.currentThread().equals(startingThread) ? executor::executeNext : executor);
       }
     }
 
@@ -415,16 +558,6 @@ public final class RunningConsumer implements ChannelConsumer {
                     + " the value may be delivered again"));
       }
       handleSettled();
-    }
-  }
-
-  private static final class PendingTake {
-    @Nullable Cancellable request;
-
-    void cancel() {
-      if (request != null) {
-        request.cancel();
-      }
     }
   }
 }

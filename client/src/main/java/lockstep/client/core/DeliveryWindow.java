@@ -8,6 +8,7 @@ import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The size of a value is unknown until it arrives. One that finds the budget full is given back,
  * and the window then grows again from 0 as far as the budget has room.
  */
-public final class DeliveryWindow extends RoutedCommand {
+public final class DeliveryWindow extends RoutedCommand implements ConsumerWindow {
   private final CommandQueue commands;
   private final WindowHandler handler;
   private final ClientMemoryBudget.Share memory;
@@ -65,6 +66,7 @@ public final class DeliveryWindow extends RoutedCommand {
   }
 
   /** Sets how many deliveries may be held. It precedes the operations that are submitted later. */
+  @Override
   public void setSize(int newSize) {
     commands.addAction(
         () -> {
@@ -75,15 +77,19 @@ public final class DeliveryWindow extends RoutedCommand {
   }
 
   /** Frees the unit of a promised value, whose end the shard does not see. */
-  public void releasePromisedValue() {
-    commands.addAction(
-        () -> {
-          promisedCount--;
-          submitSize();
-        });
+  @Override
+  public void releaseValue(DeliveryId delivery) {
+    if (delivery.isPromised()) {
+      commands.addAction(
+          () -> {
+            promisedCount--;
+            submitSize();
+          });
+    }
   }
 
   /** Ends the demand. Values that are under way precede {@link WindowHandler#handleClosed}. */
+  @Override
   public void close() {
     commands.addAction(this::startClosing);
   }

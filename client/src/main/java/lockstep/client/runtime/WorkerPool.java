@@ -66,6 +66,12 @@ public final class WorkerPool implements Executor {
     CycleHandOff.submitTask(this, task);
   }
 
+  /** As {@link #execute}, but wakes no thread: the caller is a task of this pool that ends now. */
+  public void executeNext(Runnable task) {
+    tasks.add(task);
+    addedCount.incrementAndGet();
+  }
+
   void addTasks(List<Runnable> batch) {
     tasks.addAll(batch);
     addedCount.addAndGet(batch.size());

@@ -9,6 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import lockstep.client.session.ClientMemoryBudget;
 import lockstep.transport.NettyEventLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +70,58 @@ class WorkerPoolTest {
     assertThat(release).isNotDone();
     pool.setMaxActiveCount(2);
     assertThat(blocked.join()).isTrue();
+  }
+
+  @Test
+  void backlogOfABusyPoolGetsThreadsWhenNoTaskFinishes() throws InterruptedException {
+    WorkerPool pool = WorkerPool.createForBlockingTasks(Thread::new, 16);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    Semaphore starts = new Semaphore(0);
+    for (int round = 0; round < 8; round++) {
+      for (int count = 0; count < 2_000; count++) {
+        pool.execute(() -> {});
+      }
+      for (int count = 0; count < 20; count++) {
+        pool.execute(
+            () -> {
+              starts.release();
+              release.join();
+            });
+      }
+      starts.acquire(20);
+    }
+    assertThat(pool.hasQueuedTasks()).isFalse();
+    release.complete(true);
+  }
+
+  @Test
+  void eventLoopWakesEachThreadThatWaitsForAResult() {
+    NettyEventLoop loop = SharedEventLoops.acquire();
+    try {
+      List<PendingResult<Integer>> results = new ArrayList<>();
+      List<CompletableFuture<Integer>> values = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        PendingResult<Integer> result =
+            new PendingResult<>(Runnable::run, new ClientMemoryBudget(1 << 20).requests);
+        results.add(result);
+        values.add(
+            CompletableFuture.supplyAsync(result::await, WorkerPoolTest::startAndAwaitParking));
+      }
+      loop.execute(
+          () -> IntStream.range(0, 100).forEach(index -> results.get(index).complete(() -> index)));
+      assertThat(values.stream().map(CompletableFuture::join))
+          .isEqualTo(IntStream.range(0, 100).boxed().toList());
+    } finally {
+      SharedEventLoops.release(loop);
+    }
+  }
+
+  private static void startAndAwaitParking(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.start();
+    while (thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test

@@ -141,6 +141,12 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   }
 
   @Override
+  public CompletableFuture<@Nullable Void> addWatchAsync(
+      ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
+    throw createRefusal("adding a watch", target);
+  }
+
+  @Override
   public void removeWatch(ReferenceHandle<?> target, @Nullable Object key) {
     throw createRefusal("removing a watch", target);
   }
