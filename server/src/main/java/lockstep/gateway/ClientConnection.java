@@ -1,5 +1,6 @@
 package lockstep.gateway;
 
+import lockstep.protocol.ClientFrame;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import lockstep.exchange.CyclePacer;
@@ -21,26 +22,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client's connection to this gateway. It checks each message and forwards its bytes. Reading
+ * A client's connection to this gateway. It forwards each packet to its leader. Reading
  * pauses while too many of them have not been handled.
  */
 public final class ClientConnection implements InboundSession {
   /** How often a client that waits for memory or for a socket is checked. */
   static final long RETRY_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Cost of unhandled messages above which reading pauses. A cost estimates the decoded size. */
+  /** {@linkplain Upstreams#computeCost Cost} of unhandled packets above which reading pauses. */
   private static final long MAX_UNHANDLED_COST = 4L << 20;
 
   /** Ticks of silence, two heartbeat intervals, after which the client is sent elsewhere. */
   private static final int MAX_SILENT_TICK_COUNT = 20;
 
-  private static final int MESSAGE_OVERHEAD_COST = 128;
-  private static final int LIST_ELEMENT_COST = 64;
 
   /** A frame of this size holds the largest call, and is accepted whatever the size of the heap. */
   private static final int MIN_FRAME_LIMIT_BYTES = 12 << 20;
 
-  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
 
   final long id;
@@ -181,18 +179,14 @@ public final class ClientConnection implements InboundSession {
 
   /** Returns false if it stopped at the limit of unhandled messages. */
   private boolean readMessages(WireReader frame) {
-    frame.setMaxListLength(Limits.MAX_CLIENT_LIST_LENGTH);
     while (frame.hasRemaining() && isOpen) {
       if (upstreams.isBacklogged(MAX_UNHANDLED_COST)) {
         return false;
       }
-      int startOffset = frame.getOffset();
-      int startElementCount = frame.getListElementCount();
-      if (CODEC.read(frame) instanceof ClientMessage.ShardMessage message) {
-        int length = frame.getOffset() - startOffset;
-        int elementCount = frame.getListElementCount() - startElementCount;
-        int cost = MESSAGE_OVERHEAD_COST + length + LIST_ELEMENT_COST * elementCount;
-        forward(message.shard(), cost, frame.getBuffer(), startOffset, length);
+      int shard = ClientFrame.readShard(frame);
+      if (shard != ClientFrame.HEARTBEAT) {
+        int length = frame.readVarInt();
+        forward(shard, frame.getBuffer(), frame.skip(length), length);
       } else if (!frames.isCongested()) {
         // The messages that a client has yet to read show as well that this node is alive.
         frames.add(new ServerMessage.HeartbeatReply());
@@ -201,11 +195,11 @@ public final class ClientConnection implements InboundSession {
     return true;
   }
 
-  private void forward(int shard, int cost, byte[] buffer, int offset, int length) {
+  private void forward(int shard, byte[] buffer, int offset, int length) {
     gateway.getPacer().countClient(mark);
     ShardRoute route = gateway.getRoute(shard);
     if (route.leader() != null) {
-      upstreams.forward(route.leader(), shard, cost, buffer, offset, length);
+      upstreams.forward(route.leader(), shard, buffer, offset, length);
     } else if (!frames.isCongested()) {
       // A client that gets no refusal still gets the route of the next leader.
       frames.add(new ServerMessage.NotLeader(shard));

@@ -1,5 +1,10 @@
 package lockstep.gateway;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
+import lockstep.protocol.ClientFrame;
 import java.util.ArrayDeque;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -16,14 +21,21 @@ public final class ForwardedClient implements ClientEndpoint {
   /** The time of a put counts this often, so that finishing tasks goes before adding them. */
   private static final int PUT_WEIGHT = 4;
 
-  private record Input(ClientMessage.ShardMessage message, int cost) {}
+  /** The time after which a packet's further messages wait for the client's next turn. */
+  private static final long TURN_NANOS = 50_000;
+
+  /** The unhandled {@code messages} of a {@link ClientFrame} packet, which cost {@code cost}. */
+  private record Packet(int shard, WireReader messages, int cost, long arrivalNanos) {}
 
   final ForwardedOutput output;
 
   private final ForwardedClients.Host loop;
   private final String host;
   private final boolean isRemote;
-  private final ArrayDeque<Input> backlog = new ArrayDeque<>(0);
+  private final ArrayDeque<Packet> backlog = new ArrayDeque<>(0);
+
+  /** By shard, the packets from the one with a message that waits at that shard's leader. */
+  private final Int2ObjectMap<ArrayDeque<Packet>> blockedPackets = new Int2ObjectArrayMap<>();
 
   /** The work on earlier messages than those of {@link #backlog}. */
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(0);
@@ -38,6 +50,7 @@ public final class ForwardedClient implements ClientEndpoint {
   private boolean isRunning;
   private boolean isOpen = true;
   private boolean hasDisconnected;
+  private boolean hasSentMalformedMessage;
   ForwardedClients.@Nullable DisconnectionGroup disconnectionGroup;
 
   ForwardedClient(
@@ -59,6 +72,13 @@ public final class ForwardedClient implements ClientEndpoint {
   public void send(int shard, ServerMessage message) {
     if (isOpen) {
       output.send(shard, message);
+    }
+  }
+
+  /** Like {@link #send(int, ServerMessage)}, for a few KiB of encoded messages. */
+  public void sendEncoded(int shard, byte[] buffer, int offset, int length) {
+    if (isOpen) {
+      output.sendEncoded(shard, buffer, offset, length);
     }
   }
 
@@ -106,9 +126,7 @@ public final class ForwardedClient implements ClientEndpoint {
   public void execute(Runnable task) {
     if (isOpen) {
       tasks.add(task);
-      if (!isRunning) {
-        requestTurn();
-      }
+      requestTurnForWork();
     }
   }
 
@@ -117,7 +135,7 @@ public final class ForwardedClient implements ClientEndpoint {
   }
 
   void handleTick() {
-    clock.handleTick(!backlog.isEmpty());
+    clock.handleTick(!backlog.isEmpty() || !blockedPackets.isEmpty());
     output.handleTick();
   }
 
@@ -125,10 +143,8 @@ public final class ForwardedClient implements ClientEndpoint {
   void close(boolean hasDisconnected) {
     if (hasDisconnected) {
       // The end of a session also stops its transactions that have been admitted.
-      backlog.stream()
-          .map(Input::message)
-          .filter(ClientMessage.CloseSession.class::isInstance)
-          .forEach(message -> loop.dispatch(this, message));
+      blockedPackets.values().forEach(backlog::addAll);
+      backlog.forEach(this::dispatchCloseSession);
     }
     isOpen = false;
     this.hasDisconnected = hasDisconnected;
@@ -136,35 +152,40 @@ public final class ForwardedClient implements ClientEndpoint {
       markActive();
     }
     backlog.clear();
+    blockedPackets.clear();
     tasks.clear();
     waitingInputs.close();
     output.close();
   }
 
-  void addMessage(ClientMessage.ShardMessage message, int cost) {
+  private void dispatchCloseSession(Packet packet) {
+    ClientMessage.ShardMessage message;
+    while ((message = readMessage(packet)) != null) {
+      if (message instanceof ClientMessage.CloseSession) {
+        var unused = loop.dispatch(this, message);
+      }
+    }
+  }
+
+  /** Handles or queues {@code messages}, whose buffer is valid only during this call. */
+  void addPacket(int shard, WireReader messages) {
     markActive();
-    // Before JDK 23, checking a class against a second interface writes a field that all threads
-    // read.
-    ClientMessage.Timed timed = null;
-    if (message instanceof ClientMessage.Request request) {
-      timed = request;
-    } else if (message instanceof ClientMessage.Query query) {
-      timed = query;
-    }
-    if (timed != null && timed.hasDeadline()) {
-      clock.recordArrival(timed.sentMillis(), loop.nanoTime());
-    }
+    int cost = Upstreams.computeCost(messages.getRemainingBytes());
     if (isRemote && waitingInputs.isFull() && waitingInputs.getPool().isExhausted()) {
       // Only gateways can pause a client, and together they can send more than fits here.
-      output.addHandledCost(message.shard(), cost);
-      send(message.shard(), new ServerMessage.NotLeader(message.shard()));
-    } else if (backlog.isEmpty() && share.canRunNow() && !output.isOverloaded()) {
-      dispatch(message, cost);
-    } else {
-      requestTurn();
-      countWaitingInput(cost);
-      backlog.add(new Input(message, cost));
+      output.addHandledCost(shard, cost);
+      send(shard, new ServerMessage.NotLeader(shard));
+      return;
     }
+    long arrivalNanos = loop.nanoTime();
+    if (backlog.isEmpty() && share.canRunNow() && !output.isOverloaded()
+        && dispatchMessages(new Packet(shard, messages, cost, arrivalNanos))) {
+      output.addHandledCost(shard, cost);
+    } else {
+      countWaitingInput(cost);
+      backlog.add(new Packet(shard, messages.copyRemainder(), cost, arrivalNanos));
+    }
+    requestTurnForWork();
   }
 
   private void countWaitingInput(int cost) {
@@ -173,9 +194,11 @@ public final class ForwardedClient implements ClientEndpoint {
     }
   }
 
-  private void requestTurn() {
-    share.requestTurn(
-        tasks.isEmpty() && output.isOverloaded() ? ClientConnection.RETRY_DELAY_NANOS : 0);
+  private void requestTurnForWork() {
+    if (!isRunning && (!tasks.isEmpty() || !backlog.isEmpty())) {
+      share.requestTurn(
+          tasks.isEmpty() && output.isOverloaded() ? ClientConnection.RETRY_DELAY_NANOS : 0);
+    }
   }
 
   private void runNextWork() {
@@ -184,12 +207,17 @@ public final class ForwardedClient implements ClientEndpoint {
       tasks.remove().run();
       finishWork(startNanos, 1);
     } else if (!backlog.isEmpty() && !output.isOverloaded()) {
-      Input input = backlog.remove();
-      countWaitingInput(-input.cost());
-      dispatch(input.message(), input.cost());
-    } else if (!backlog.isEmpty()) {
-      requestTurn();
+      Packet packet = backlog.remove();
+      if (blockedPackets.containsKey(packet.shard())) {
+        blockedPackets.get(packet.shard()).add(packet);
+      } else if (dispatchMessages(packet)) {
+        countWaitingInput(-packet.cost());
+        output.addHandledCost(packet.shard(), packet.cost());
+      } else {
+        backlog.addFirst(packet);
+      }
     }
+    requestTurnForWork();
   }
 
   private long startWork() {
@@ -200,28 +228,72 @@ public final class ForwardedClient implements ClientEndpoint {
   private void finishWork(long startNanos, int weight) {
     isRunning = false;
     share.chargeWork(startNanos, weight);
-    if (!tasks.isEmpty() || !backlog.isEmpty()) {
-      requestTurn();
+  }
+
+  /** Passes one turn's messages to their shard, and returns whether {@code packet} is finished. */
+  private boolean dispatchMessages(Packet packet) {
+    if (blockedPackets.containsKey(packet.shard())) {
+      return false;
+    }
+    long startNanos = startWork();
+    int messageCount = 0;
+    int putCount = 0;
+    boolean isBlocked = false;
+    ClientMessage.ShardMessage message;
+    while ((message = readMessage(packet)) != null) {
+      messageCount++;
+      putCount +=
+          message instanceof ClientMessage.Request request && request.operation().isPut() ? 1 : 0;
+      isBlocked = !loop.dispatch(this, message);
+      if (isBlocked
+          || !packet.messages().hasRemaining()
+          || !tasks.isEmpty()
+          || output.isOverloaded()
+          || loop.readClock() - startNanos >= TURN_NANOS) {
+        break;
+      }
+    }
+    finishWork(startNanos, 2 * putCount > messageCount ? PUT_WEIGHT : 1);
+    if (isBlocked) {
+      blockedPackets.put(packet.shard(), new ArrayDeque<>());
+      loop.runAfterWaitingInputs(packet.shard(), () -> unblockPackets(packet.shard()));
+    }
+    return !isBlocked && (message == null || !packet.messages().hasRemaining());
+  }
+
+  private void unblockPackets(int shard) {
+    if (isOpen) {
+      blockedPackets.remove(shard).descendingIterator().forEachRemaining(backlog::addFirst);
+      requestTurnForWork();
     }
   }
 
-  private void dispatch(ClientMessage.ShardMessage message, int cost) {
-    long startNanos = startWork();
-    int shard = message.shard();
-    if (loop.dispatch(this, message)) {
-      output.addHandledCost(shard, cost);
-    } else {
-      countWaitingInput(cost);
-      loop.runAfterWaitingInputs(
-          shard,
-          () -> {
-            if (isOpen) {
-              countWaitingInput(-cost);
-              output.addHandledCost(shard, cost);
-            }
-          });
+  /** Returns null at the end of {@code packet}, and from the client's first malformed message on. */
+  private ClientMessage.@Nullable ShardMessage readMessage(Packet packet) {
+    if (hasSentMalformedMessage || !packet.messages().hasRemaining()) {
+      return null;
     }
-    boolean isPut = message instanceof ClientMessage.Request request && request.operation().isPut();
-    finishWork(startNanos, isPut ? PUT_WEIGHT : 1);
+    ClientMessage.ShardMessage message;
+    try {
+      message = ClientFrame.readMessage(packet.messages(), packet.shard());
+    } catch (MalformedDataException malformed) {
+      hasSentMalformedMessage = true;
+      output.requestDisconnect("it sent a malformed frame: " + malformed.getMessage());
+      return null;
+    }
+    // Before JDK 23, checking a class against a second interface writes a field that all threads
+    // read.
+    ClientMessage.Timed timed = null;
+    if (message instanceof ClientMessage.Request request) {
+      timed = request;
+    } else if (message instanceof ClientMessage.Read read) {
+      timed = read;
+    } else if (message instanceof ClientMessage.Scan scan) {
+      timed = scan;
+    }
+    if (timed != null && timed.hasDeadline()) {
+      clock.recordArrival(timed.sentMillis(), packet.arrivalNanos());
+    }
+    return message;
   }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients whose messages gateways forward to one shard loop. Confined to that loop. */
 public final class ForwardedClients {
-  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
 
   /** Time without a report after which a gateway, not its clients, counts as silent. */
   private static final long GATEWAY_SILENCE_NANOS =
@@ -86,12 +85,7 @@ public final class ForwardedClients {
       client.output.addCredit(body.readVarLong());
       return;
     }
-    int cost = body.readVarInt();
-    if (!(CODEC.read(body) instanceof ClientMessage.ShardMessage message)
-        || message.shard() != shard) {
-      throw new MalformedDataException("expected a client's message for shard " + shard);
-    }
-    client.addMessage(message, cost);
+    client.addPacket(shard, body);
   }
 
   /** Forgets the clients of a gateway whose connection has changed. They may still be alive. */

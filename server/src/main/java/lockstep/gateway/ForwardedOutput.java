@@ -1,5 +1,6 @@
 package lockstep.gateway;
 
+import java.util.Arrays;
 import java.util.ArrayDeque;
 import lockstep.exchange.MessageKind;
 import lockstep.memory.MemoryAccount;
@@ -10,7 +11,7 @@ import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one loop has yet to send to one client. Messages are encoded only as fast as the client
+ * What one loop has yet to send to one client. Large messages are encoded only as fast as the client
  * reads; until then they share their values with the shard's state. Confined to that loop.
  */
 final class ForwardedOutput {
@@ -18,10 +19,19 @@ final class ForwardedOutput {
   private static final long CONGESTED_BYTES = 8L << 20;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 64;
+  private static final byte[] NO_BYTES = {};
 
-  private record Output(int shard, ServerMessage message) {
+  private static final String UNREAD_REASON = "it does not read its replies";
+
+  /** One {@code message} or, if that is null, {@code encodedMessages}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Output(int shard, @Nullable ServerMessage message, byte[] encodedMessages) {
+    int countValueBytes() {
+      return message == null ? encodedMessages.length : message.countValueBytes();
+    }
+
     long countBytes() {
-      return (long) MESSAGE_OVERHEAD_BYTES + message.countValueBytes();
+      return (long) MESSAGE_OVERHEAD_BYTES + countValueBytes();
     }
   }
 
@@ -74,7 +84,7 @@ final class ForwardedOutput {
     handledShard = shard;
     handledCost += cost;
     if (handledCost >= Upstreams.CREDIT_BATCH_BYTES) {
-      encode(shard, null);
+      copyEncoded(shard, NO_BYTES, 0, 0);
     }
   }
 
@@ -85,30 +95,41 @@ final class ForwardedOutput {
   }
 
   void send(int shard, ServerMessage message) {
+    if (backlog.isEmpty() && canEncode(message.countValueBytes())) {
+      encode(shard, message);
+    } else {
+      addToBacklog(new Output(shard, message, NO_BYTES));
+    }
+  }
+
+  void sendEncoded(int shard, byte[] buffer, int offset, int length) {
+    if (backlog.isEmpty() && canEncode(length)) {
+      copyEncoded(shard, buffer, offset, length);
+    } else {
+      addToBacklog(new Output(shard, null, Arrays.copyOfRange(buffer, offset, offset + length)));
+    }
+  }
+
+  private void addToBacklog(Output output) {
     if (backlog.isEmpty()) {
-      if (canEncode(message)) {
-        encode(shard, message);
-        return;
-      }
       scheduleRetry();
     }
-    Output output = new Output(shard, message);
     backlog.add(output);
     waiting.addBytes(output.countBytes());
     if (waiting.getBytes() > QueueLimits.MAX_CLIENT_OUTPUT_BYTES) {
-      requestDisconnect();
+      requestDisconnect(UNREAD_REASON);
     }
   }
 
   void handleTick() {
     if (handledCost > 0) {
-      encode(handledShard, null);
+      copyEncoded(handledShard, NO_BYTES, 0, 0);
     }
     if (unread.getBytes() < MemoryAccount.GRANULE_BYTES) {
       lastProgressNanos = loop.nanoTime();
     } else if (loop.nanoTime() - lastProgressNanos
         > Math.min(StallTimeout.getNanos(unread), StallTimeout.getNanos(waiting))) {
-      requestDisconnect();
+      requestDisconnect(UNREAD_REASON);
     }
   }
 
@@ -136,16 +157,19 @@ final class ForwardedOutput {
   }
 
   private void sendBacklog() {
-    while (!backlog.isEmpty() && canEncode(backlog.element().message())) {
+    while (!backlog.isEmpty() && canEncode(backlog.element().countValueBytes())) {
       Output output = backlog.remove();
       waiting.addBytes(-output.countBytes());
-      encode(output.shard(), output.message());
+      if (output.message() == null) {
+        copyEncoded(output.shard(), output.encodedMessages(), 0, output.encodedMessages().length);
+      } else {
+        encode(output.shard(), output.message());
+      }
     }
   }
 
   /** Large values leave room for replication on the connection to the gateway. */
-  private boolean canEncode(ServerMessage message) {
-    int valueBytes = message.countValueBytes();
+  private boolean canEncode(int valueBytes) {
     long unreadBytes = unread.getBytes();
     return unreadBytes <= CONGESTED_BYTES
         && unread.canAdd(valueBytes)
@@ -153,27 +177,39 @@ final class ForwardedOutput {
             || !loop.getOutbox().isCongested(gatewayNodeId));
   }
 
-  private void encode(int shard, @Nullable ServerMessage message) {
+  private void encode(int shard, ServerMessage message) {
+    WireWriter body = startEnvelope(shard);
+    int startOffset = body.size();
+    ClientFrames.CODEC.write(body, message);
+    finishEnvelope(body.size() - startOffset);
+  }
+
+  private void copyEncoded(int shard, byte[] buffer, int offset, int length) {
+    startEnvelope(shard).writeRaw(buffer, offset, length);
+    finishEnvelope(length);
+  }
+
+  private WireWriter startEnvelope(int shard) {
     WireWriter body =
         loop.getOutbox().startMessage(gatewayNodeId, MessageKind.SERVER_MESSAGE, shard);
     body.writeVarLong(clientId);
     body.writeVarInt(loop.getIndex());
     body.writeVarLong(handledCost);
     handledCost = 0;
-    if (message != null) {
-      int startOffset = body.size();
-      ClientFrames.CODEC.write(body, message);
-      unread.addBytes(body.size() - startOffset);
-    }
+    return body;
+  }
+
+  private void finishEnvelope(int messageBytes) {
+    unread.addBytes(messageBytes);
     loop.getOutbox().finishMessage();
   }
 
-  private void requestDisconnect() {
+  void requestDisconnect(String reason) {
     if (!isDisconnectRequested) {
       isDisconnectRequested = true;
       WireWriter body = loop.getOutbox().startMessage(gatewayNodeId, MessageKind.DISCONNECT, 0);
       body.writeVarLong(clientId);
-      body.writeString("it does not read its replies");
+      body.writeString(reason);
       loop.getOutbox().finishMessage();
     }
   }

@@ -18,6 +18,7 @@ final class Upstreams {
   /** Credit is returned at once from this amount, and otherwise by the next tick. */
   static final int CREDIT_BATCH_BYTES = 128 * 1024;
 
+  private static final int PACKET_OVERHEAD_BYTES = 128;
   private static final int MAX_LOOP_COUNT = 1024;
 
   private static final class Upstream {
@@ -45,6 +46,11 @@ final class Upstreams {
     this.unhandled = unhandled;
   }
 
+  /** Returns the memory of a packet that waits at its leader, which decodes it only in its turn. */
+  static int computeCost(int packetBytes) {
+    return PACKET_OVERHEAD_BYTES + packetBytes;
+  }
+
   /** Returns whether the client's next message should wait. */
   boolean isBacklogged(long maxCost) {
     long cost = unhandled.getBytes();
@@ -57,7 +63,7 @@ final class Upstreams {
     return upstreamsByNode.containsKey(nodeId);
   }
 
-  void forward(int nodeId, int shard, int cost, byte[] buffer, int offset, int length) {
+  void forward(int nodeId, int shard, byte[] buffer, int offset, int length) {
     Upstream upstream = upstreamsByNode.get(nodeId);
     if (upstream == null) {
       upstream = new Upstream();
@@ -65,11 +71,11 @@ final class Upstreams {
       sendEvent(outbox, nodeId, new ClientEvent.Opened(clientId, host));
     }
     lastNodeId = nodeId;
+    int cost = computeCost(length);
     upstream.unhandledCost += cost;
     unhandled.addBytes(cost);
     WireWriter body = outbox.startMessage(nodeId, MessageKind.CLIENT_MESSAGE, shard);
     body.writeVarLong(clientId);
-    body.writeVarInt(cost);
     body.writeRaw(buffer, offset, length);
     outbox.finishMessage();
   }

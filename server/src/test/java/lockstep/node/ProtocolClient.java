@@ -1,5 +1,6 @@
 package lockstep.node;
 
+import lockstep.protocol.ClientFrame;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -63,10 +64,9 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
 
   /** Encodes {@code batch} once, and sends it in {@code frameCount} frames. */
   void sendRepeatedly(List<? extends ClientMessage> batch, int frameCount) {
-    WireWriter frame = new WireWriter();
-    batch.forEach(message -> Codec.of(ClientMessage.class).write(frame, message));
+    byte[] frame = ClientFrame.encode(batch);
     for (int index = 0; index < frameCount; index++) {
-      getConnection().send(frame.getBuffer(), frame.size());
+      getConnection().send(frame, frame.length);
     }
   }
 

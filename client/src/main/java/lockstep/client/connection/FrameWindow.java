@@ -1,5 +1,6 @@
 package lockstep.client.connection;
 
+import lockstep.protocol.ClientFrame;
 import java.util.concurrent.TimeUnit;
 import lockstep.protocol.ClientMessage;
 import lockstep.transport.Connection;
@@ -22,11 +23,11 @@ final class FrameWindow {
   /** A frame of this size costs little per message, and does not wait. */
   private static final int FULL_FRAME_BYTES = 16 * 1024;
 
-  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
 
   private final EventLoop loop;
   private final Connection connection;
-  private final WireWriter frame = new WireWriter();
+  private final ClientFrame frame = new ClientFrame();
+  private final WireWriter encodedFrame = new WireWriter();
   private final Runnable endOfCycleTask = this::handleEndOfCycle;
   private final Runnable timeoutTask = this::handleTimeout;
   private long lastFrameNanos;
@@ -59,7 +60,7 @@ final class FrameWindow {
 
   void send(ClientMessage message) {
     boolean isFirst = frame.size() == 0;
-    CODEC.write(frame, message);
+    frame.add(message);
     if (frame.size() >= FULL_FRAME_BYTES) {
       flush();
     } else if (isFirst) {
@@ -96,8 +97,9 @@ final class FrameWindow {
   /** Sends the waiting messages now. */
   void flush() {
     if (frame.size() > 0) {
-      connection.send(frame.getBuffer(), frame.size());
-      frame.clear();
+      frame.moveTo(encodedFrame);
+      connection.send(encodedFrame.getBuffer(), encodedFrame.size());
+      encodedFrame.clear();
       isFrameUnanswered = true;
       lastFrameNanos = loop.nanoTime();
     }

@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.protocol.ClientFrame;
 import java.io.Closeable;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -255,10 +256,10 @@ final class ScriptedCluster implements EventLoop, Network {
           return;
         }
         frameCount++;
-        WireReader reader = new WireReader(frame, 0, length);
-        while (!isClosed && reader.hasRemaining()) {
-          ClientMessage message = Codec.of(ClientMessage.class).read(reader);
-          if (message instanceof ClientMessage.Heartbeat) {
+        for (ClientMessage message : ClientFrame.decode(new WireReader(frame, 0, length))) {
+          if (isClosed) {
+            return;
+          } else if (message instanceof ClientMessage.Heartbeat) {
             byte[] reply = Codec.of(ServerMessage.class).encode(new ServerMessage.HeartbeatReply());
             if (roundTripMillis == 0) {
               deliver(reply);

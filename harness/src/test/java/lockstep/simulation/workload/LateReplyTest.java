@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import lockstep.protocol.ClientFrame;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,8 +76,7 @@ class LateReplyTest {
             .toList();
     sockets.forEach(socket -> socket.setReadingPaused(true));
     client.sendFrame(
-        Codec.of(ClientMessage.class)
-            .encode(new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a"))));
+        ClientFrame.encode(List.of(new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a")))));
     nodes.scheduler.runFor(20 * MILLISECOND);
     if (isLeaderReplaced) {
       leader.startOutage(/* isPowerLoss= */ false);

@@ -15,25 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Holds a leader's outputs, in order, until their entry commits and a majority confirms the leader.
  */
 final class OutputQueue {
-  private static final int OUTPUT_OVERHEAD_BYTES = 64;
+  /** About the number of commits that are in flight at once. */
+  private static final int MAX_SPARE_BUFFERS = 4;
 
-  /** Size from which a value counts against its client while it is held. */
-  private static final int MIN_COUNTED_VALUE_BYTES = 1024;
-
-  /** A message for {@code client} or, if that is null, a {@link Completion}. */
-  private record Output(@Nullable ClientEndpoint client, Object message, int countedBytes) {
-    void endHold() {
-      if (client != null && countedBytes > 0) {
-        client.addHeldBytes(-countedBytes);
-      }
-    }
-  }
-
-  /** Guards the next {@code outputCount} outputs, and the encoded {@code linkMessages}. */
+  /** Guards {@code outputs} and the encoded {@code linkMessages}. */
   private record Barrier(
       long index,
       long readRound,
-      int outputCount,
+      HeldOutputs outputs,
       byte[] linkMessages,
       long bytes,
       long sealNanos) {}
@@ -41,13 +30,13 @@ final class OutputQueue {
   private final int shard;
   private final ReplicaContext context;
   private final OutputBatch batch;
-  private final ArrayDeque<Output> outputs = new ArrayDeque<>();
+  private final ArrayDeque<WireWriter> spareBuffers = new ArrayDeque<>();
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
 
   /** Encoded at once, while their objects are in the CPU cache. */
   private final WireWriter unsealedLinkMessages = new WireWriter();
 
-  private int unsealedCount;
+  private HeldOutputs unsealedOutputs = new HeldOutputs(new WireWriter());
   private long unsealedBytes;
   private long heldBytes;
   private long sealedIndex;
@@ -59,17 +48,8 @@ final class OutputQueue {
   }
 
   void addClientMessage(ClientEndpoint client, ServerMessage message) {
-    int valueBytes = message.countValueBytes();
-    int countedBytes = valueBytes < MIN_COUNTED_VALUE_BYTES ? 0 : valueBytes;
-    if (countedBytes > 0) {
-      client.addHeldBytes(countedBytes);
-    }
-    // Only the reply to a read or a scan has a copy of its own.
-    int copiedBytes =
-        message instanceof ServerMessage.ReadReply || message instanceof ServerMessage.ScanReply
-            ? valueBytes
-            : 0;
-    add(new Output(client, message, countedBytes), OUTPUT_OVERHEAD_BYTES + copiedBytes);
+    batch.getActivity().countOutput(message);
+    countOutput(unsealedOutputs.addMessage(client, message));
   }
 
   void addLinkMessage(int targetShard, LinkMessage message) {
@@ -79,13 +59,7 @@ final class OutputQueue {
   }
 
   void addCompletion(Completion completion) {
-    add(new Output(null, completion, 0), OUTPUT_OVERHEAD_BYTES);
-  }
-
-  private void add(Output output, long bytes) {
-    outputs.add(output);
-    unsealedCount++;
-    countOutput(bytes);
+    countOutput(unsealedOutputs.addCompletion(completion));
   }
 
   /** Only outputs request a flush. An entry without any stays open until the next tick at most. */
@@ -114,13 +88,13 @@ final class OutputQueue {
         new Barrier(
             index,
             readRound,
-            unsealedCount,
+            unsealedOutputs,
             unsealedLinkMessages.toByteArray(),
             unsealedBytes + entryBytes,
             context.nanoTime()));
     unsealedLinkMessages.clear();
     heldBytes += entryBytes;
-    unsealedCount = 0;
+    unsealedOutputs = new HeldOutputs(spareBuffers.isEmpty() ? new WireWriter() : spareBuffers.pop());
     unsealedBytes = 0;
   }
 
@@ -133,8 +107,10 @@ final class OutputQueue {
       batch.getActivity().getCommitLatencies().record(context.nanoTime() - barrier.sealNanos());
       heldBytes -= barrier.bytes();
       batch.getLinkBatches().addMessages(shard, barrier.linkMessages());
-      for (int count = 0; count < barrier.outputCount(); count++) {
-        deliver(outputs.remove());
+      barrier.outputs().release(shard);
+      if (spareBuffers.size() < MAX_SPARE_BUFFERS) {
+        barrier.outputs().encodedMessages.clear();
+        spareBuffers.push(barrier.outputs().encodedMessages);
       }
     }
     Invariants.checkOrder("unsealed bytes", unsealedBytes, "held bytes", heldBytes);
@@ -142,20 +118,7 @@ final class OutputQueue {
 
   /** Drops the held outputs at the end of the term. */
   void discard() {
-    for (Output output : outputs) {
-      output.endHold();
-      if (output.message() instanceof Completion completion) {
-        completion.onDropped().run();
-      }
-    }
-  }
-
-  private void deliver(Output output) {
-    if (output.client() != null) {
-      batch.addReply(shard, output.client(), (ServerMessage) output.message());
-      output.endHold();
-    } else {
-      ((Completion) output.message()).run();
-    }
+    barriers.forEach(barrier -> barrier.outputs().discard());
+    unsealedOutputs.discard();
   }
 }
