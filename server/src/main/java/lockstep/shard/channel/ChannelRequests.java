@@ -355,9 +355,9 @@ public final class ChannelRequests {
     for (Subscription subscription : channel.subscriptions.values()) {
       Taker taker = subscription.taker;
       taker.subscriptions.remove(channel.name);
-      taker.outstandingCount -= subscription.getDemand() + subscription.deliveries.size();
+      taker.outstandingCount -= subscription.getDemand() + subscription.getDeliveryCount();
       if (subscription.getDemand() > 0
-          || subscription.deliveries.stream().anyMatch(held -> held.number > 0)) {
+          || subscription.listDeliveries().stream().anyMatch(held -> held.number > 0)) {
         taker.deletedChannels.put(channel.name, table.getNextSequence(taker.sessionId));
         table.reportDrained(taker.sessionId, channel);
       }

@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -142,23 +143,19 @@ public final class ChannelSnapshots {
     }
     snapshot.addAll(DEMAND_CODEC, demands);
     List<DeliveryImage> deliveries = new ArrayList<>();
-    for (HeldDelivery held : channel.deliveries.copyEntries()) {
-      Long sessionId = held.holder == null ? null : held.holder.taker.sessionId;
+    for (long valueId : channel.deliveries.copyKeys()) {
+      HeldDelivery held = requireNonNull(channel.deliveries.findValue(valueId));
+      Long sessionId = held.hasHolder() ? held.holderId : null;
       deliveries.add(
           new DeliveryImage(
               sessionId,
               held.delivery,
               held.number,
-              held.getWindowId(),
+              held.windowId,
               held.isLocked,
               held.isAttemptStarted));
     }
-    snapshot.addLazily(
-        DELIVERY_CODEC,
-        () ->
-            deliveries.stream()
-                .sorted(Comparator.comparingLong(image -> image.delivery().id().valueId()))
-                .toList());
+    snapshot.addAll(DELIVERY_CODEC, deliveries);
     List<RequestImage> requests = new ArrayList<>();
     for (Set<ParkedRequest> queue :
         List.of(channel.parkedWrites, channel.parkedAwaits, channel.parkedCloses)) {
@@ -226,14 +223,13 @@ public final class ChannelSnapshots {
       HeldDelivery held = new HeldDelivery(image.delivery(), image.number());
       held.isLocked = image.isLocked();
       held.isAttemptStarted = image.isAttemptStarted();
-      channel.deliveries.addEntry(held);
+      channel.deliveries.addValue(held.valueId, held);
       QueueSnapshots.countUnblockedValue(channel.queue, image.delivery().value());
       if (image.sessionId() == null) {
         channel.orphanCount++;
       } else {
-        Subscription holder = channel.subscriptions.get(image.sessionId().longValue());
-        holder.addDelivery(held);
-        held.window = holder.windows.get(image.windowId());
+        channel.subscriptions.get(image.sessionId().longValue()).addDelivery(held);
+        held.windowId = image.windowId();
       }
     }
     for (RequestImage image : snapshot.readAll(REQUEST_CODEC)) {

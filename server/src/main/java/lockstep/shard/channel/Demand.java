@@ -125,7 +125,7 @@ final class Demand {
     } else if (held == null) {
       setWindowSize(windowSize - 1);
     } else {
-      held.window = this;
+      held.windowId = windowId;
       addHeldCount(1);
     }
   }

@@ -2,29 +2,28 @@ package lockstep.shard.channel;
 
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Operation;
-import lockstep.shard.collection.IdTable;
-import org.jspecify.annotations.Nullable;
 
-/** A value that was handed to a taker and is not acknowledged yet. Its id is the value's. */
-final class HeldDelivery extends IdTable.Entry {
+/** A value that was handed to a taker and is not acknowledged yet. */
+final class HeldDelivery {
+  /** The {@link #holderId} of a delivery whose taker expired while it was locked. */
+  static final long NO_HOLDER = 0;
+
   final DeliveredValue delivery;
 
-  /** This and {@link #valueBytes} repeat {@link #delivery}, which is rarely in the CPU cache. */
-  final int attempt;
+  /** These three repeat {@link #delivery}, which is rarely in the CPU cache. */
+  final long valueId;
 
+  final int attempt;
   final int valueBytes;
 
   /** The taker's delivery number, or 0 if the value was the result of a poll. */
   final long number;
 
-  /** Null if the taker expired while the delivery was locked. */
-  @Nullable Subscription holder;
+  /** The session of the taker. */
+  long holderId = NO_HOLDER;
 
-  /** The window that regains a unit when this delivery ends. */
-  @Nullable Demand window;
-
-  /** The index in the deliveries of {@link #holder}. */
-  int holderIndex;
+  /** The taker's window that regains a unit when this delivery ends. */
+  int windowId = Operation.SetWindow.NO_WINDOW;
 
   /** Whether a coordinator was told that the delivery is valid, and may have acknowledged it. */
   boolean isLocked;
@@ -33,18 +32,18 @@ final class HeldDelivery extends IdTable.Entry {
   boolean isAttemptStarted;
 
   HeldDelivery(DeliveredValue delivery, long number) {
-    super(delivery.id().valueId());
     this.delivery = delivery;
+    valueId = delivery.id().valueId();
     attempt = delivery.id().attempt();
     valueBytes = delivery.value().length;
     this.number = number;
   }
 
-  int getWindowId() {
-    return window == null ? Operation.SetWindow.NO_WINDOW : window.windowId;
+  boolean hasHolder() {
+    return holderId != NO_HOLDER;
   }
 
   boolean isHeldBy(long sessionId) {
-    return holder != null && holder.taker.sessionId == sessionId;
+    return holderId == sessionId;
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.shard.channel;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -17,11 +18,19 @@ final class Subscription {
    */
   static final long CLOSING_RESERVATION = Long.MAX_VALUE;
 
+  /** The numbers in {@link #deliveryIds} per delivery, from which it is compacted. */
+  private static final int MAX_IDS_PER_DELIVERY = 16;
+
   final Taker taker;
   final Channel channel;
 
-  /** In no order. */
-  final List<HeldDelivery> deliveries = new ArrayList<>();
+  /**
+   * The value id and the attempt of each delivery, in turn. Those that have ended are removed in
+   * bulk, so that an acknowledgement touches no memory here.
+   */
+  private final LongArrayList deliveryIds = new LongArrayList(0);
+
+  private int deliveryCount;
 
   /** The sequence numbers of the requests that reserved room. */
   final LongLinkedOpenHashSet reservations = new LongLinkedOpenHashSet(0);
@@ -57,11 +66,11 @@ final class Subscription {
 
   /** Returns whether the session waits on a take or holds a value. */
   boolean isTaking() {
-    return demand > 0 || awaitCount > 0 || noticeCount > 0 || !deliveries.isEmpty();
+    return demand > 0 || awaitCount > 0 || noticeCount > 0 || deliveryCount > 0;
   }
 
   boolean hasExpirableState() {
-    return demand > 0 || noticeCount > 0 || !deliveries.isEmpty() || !reservations.isEmpty();
+    return demand > 0 || noticeCount > 0 || deliveryCount > 0 || !reservations.isEmpty();
   }
 
   /** Returns window {@code windowId}; the caller must set the size of a new one. */
@@ -103,33 +112,58 @@ final class Subscription {
   /** Holds {@code delivery}, which has just left the buffer, under the taker's {@code number}. */
   HeldDelivery holdValue(DeliveredValue delivery, long number) {
     HeldDelivery held = new HeldDelivery(delivery, number);
-    channel.deliveries.addEntry(held);
+    channel.deliveries.addValue(held.valueId, held);
     channel.matchCount++;
     addDelivery(held);
     return held;
   }
 
   void addDelivery(HeldDelivery held) {
-    held.holder = this;
-    held.holderIndex = deliveries.size();
-    deliveries.add(held);
+    if (deliveryIds.size() >= MAX_IDS_PER_DELIVERY * (deliveryCount + MAX_IDS_PER_DELIVERY)) {
+      List<HeldDelivery> deliveries = listDeliveries();
+      deliveryIds.clear();
+      deliveryIds.trim(2 * MAX_IDS_PER_DELIVERY * (deliveryCount + MAX_IDS_PER_DELIVERY));
+      deliveries.forEach(this::addDeliveryId);
+    }
+    addDeliveryId(held);
+    held.holderId = taker.sessionId;
+    deliveryCount++;
     taker.outstandingCount++;
     updateRegistration();
   }
 
+  private void addDeliveryId(HeldDelivery held) {
+    deliveryIds.add(held.valueId);
+    deliveryIds.add(held.attempt);
+  }
+
   void removeDelivery(HeldDelivery held) {
-    if (held.window != null) {
-      held.window.addHeldCount(-1);
-      held.window = null;
+    if (held.windowId != Operation.SetWindow.NO_WINDOW) {
+      windows.get(held.windowId).addHeldCount(-1);
+      held.windowId = Operation.SetWindow.NO_WINDOW;
     }
-    held.holder = null;
-    HeldDelivery last = deliveries.remove(deliveries.size() - 1);
-    if (held.holderIndex < deliveries.size()) {
-      last.holderIndex = held.holderIndex;
-      deliveries.set(held.holderIndex, last);
-    }
+    held.holderId = HeldDelivery.NO_HOLDER;
+    deliveryCount--;
     taker.outstandingCount--;
     updateRegistration();
+  }
+
+  int getDeliveryCount() {
+    return deliveryCount;
+  }
+
+  /** Returns a copy of the deliveries, in no order. */
+  List<HeldDelivery> listDeliveries() {
+    List<HeldDelivery> deliveries = new ArrayList<>(deliveryCount);
+    for (int index = 0; index < deliveryIds.size(); index += 2) {
+      HeldDelivery held = channel.deliveries.findValue(deliveryIds.getLong(index));
+      if (held != null
+          && held.attempt == deliveryIds.getLong(index + 1)
+          && held.isHeldBy(taker.sessionId)) {
+        deliveries.add(held);
+      }
+    }
+    return deliveries;
   }
 
   void addReservation(long sequence) {
@@ -151,7 +185,7 @@ final class Subscription {
 
   private void updateRegistration() {
     boolean wasIdleHolder = isIdleHolder;
-    isIdleHolder = demand == 0 && awaitCount == 0 && !deliveries.isEmpty();
+    isIdleHolder = demand == 0 && awaitCount == 0 && deliveryCount > 0;
     if (isIdleHolder != wasIdleHolder) {
       channel.idleHolderCount += isIdleHolder ? 1 : -1;
     }
