@@ -10,8 +10,8 @@ import lockstep.wire.WireWriter;
 
 /**
  * Builds a client's frame. The frame has one <i>packet</i> per shard: the shard plus 1, a length,
- * and the shard's messages in order. A gateway forwards a packet without decoding it. A heartbeat is
- * the byte 0. Not thread-safe.
+ * and the shard's messages in order. A gateway forwards a packet without decoding it. A heartbeat
+ * is the byte 0. Not thread-safe.
  */
 public final class ClientFrame {
   /** The result of {@link #readShard} for a heartbeat. */

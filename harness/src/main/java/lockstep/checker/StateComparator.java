@@ -1,6 +1,7 @@
 package lockstep.checker;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +35,6 @@ final class StateComparator {
           "Channel.lastParkedNumber",
           "DelaySchedule.lastDueMillis",
           "Entry.next",
-          "HeldDelivery.holderIndex",
           "Link.buffer",
           "LinkTable.buffer",
           "ObjectName.hash",
@@ -48,7 +48,8 @@ final class StateComparator {
           "RecordTable.hashes",
           "RecordTable.records");
 
-  private static final String UNORDERED_LIST_FIELD = "Subscription.deliveries";
+  /** It keeps the ids of ended deliveries for a while. */
+  private static final String DELIVERY_IDS_FIELD = "Subscription.deliveryIds";
 
   private static final ClassValue<List<Field>> COMPARED_FIELDS =
       new ClassValue<>() {
@@ -139,11 +140,22 @@ final class StateComparator {
       return queue.captureElements().get();
     } else if (value instanceof IdTable<?> table) {
       return sortElements(table.copyEntries());
-    } else if (value instanceof Collection<?> elements
-        && (value instanceof PriorityQueue || formatField(field).equals(UNORDERED_LIST_FIELD))) {
+    } else if (value instanceof PriorityQueue<?> elements) {
       return sortElements(elements);
+    } else if (value instanceof Collection && formatField(field).equals(DELIVERY_IDS_FIELD)) {
+      return sortElements(listDeliveries(owner));
     }
     return value;
+  }
+
+  private static Collection<?> listDeliveries(Object subscription) {
+    try {
+      Method method = subscription.getClass().getDeclaredMethod("listDeliveries");
+      method.setAccessible(true);
+      return (Collection<?>) method.invoke(subscription);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot list the deliveries of a subscription", e);
+    }
   }
 
   private static List<?> sortElements(Collection<?> elements) {

@@ -1,20 +1,17 @@
 package lockstep.gateway;
 
-import lockstep.protocol.ClientFrame;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import lockstep.exchange.CyclePacer;
 import lockstep.exchange.InboundSession;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
-import lockstep.protocol.ClientMessage;
-import lockstep.protocol.Limits;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
-import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client's connection to this gateway. It forwards each packet to its leader. Reading
- * pauses while too many of them have not been handled.
+ * A client's connection to this gateway. It forwards each packet to its leader. Reading pauses
+ * while too many of them have not been handled.
  */
 public final class ClientConnection implements InboundSession {
   /** How often a client that waits for memory or for a socket is checked. */
@@ -34,7 +31,6 @@ public final class ClientConnection implements InboundSession {
 
   /** Ticks of silence, two heartbeat intervals, after which the client is sent elsewhere. */
   private static final int MAX_SILENT_TICK_COUNT = 20;
-
 
   /** A frame of this size holds the largest call, and is accepted whatever the size of the heap. */
   private static final int MIN_FRAME_LIMIT_BYTES = 12 << 20;

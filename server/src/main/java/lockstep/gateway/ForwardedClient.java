@@ -2,15 +2,15 @@ package lockstep.gateway;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import lockstep.wire.MalformedDataException;
-import lockstep.wire.WireReader;
-import lockstep.protocol.ClientFrame;
 import java.util.ArrayDeque;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
+import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,9 @@ public final class ForwardedClient implements ClientEndpoint {
       return;
     }
     long arrivalNanos = loop.nanoTime();
-    if (backlog.isEmpty() && share.canRunNow() && !output.isOverloaded()
+    if (backlog.isEmpty()
+        && share.canRunNow()
+        && !output.isOverloaded()
         && dispatchMessages(new Packet(shard, messages, cost, arrivalNanos))) {
       output.addHandledCost(shard, cost);
     } else {
@@ -268,7 +270,9 @@ public final class ForwardedClient implements ClientEndpoint {
     }
   }
 
-  /** Returns null at the end of {@code packet}, and from the client's first malformed message on. */
+  /**
+   * Returns null at the end of {@code packet}, and from the client's first malformed message on.
+   */
   private ClientMessage.@Nullable ShardMessage readMessage(Packet packet) {
     if (hasSentMalformedMessage || !packet.messages().hasRemaining()) {
       return null;

@@ -14,7 +14,6 @@ import lockstep.exchange.Outbox;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
 import lockstep.shard.ClientEndpoint;
-import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;

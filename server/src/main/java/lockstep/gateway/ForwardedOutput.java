@@ -1,7 +1,7 @@
 package lockstep.gateway;
 
-import java.util.Arrays;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import lockstep.exchange.MessageKind;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -11,8 +11,8 @@ import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one loop has yet to send to one client. Large messages are encoded only as fast as the client
- * reads; until then they share their values with the shard's state. Confined to that loop.
+ * What one loop has yet to send to one client. Large messages are encoded only as fast as the
+ * client reads; until then they share their values with the shard's state. Confined to that loop.
  */
 final class ForwardedOutput {
   /** Unread bytes above which messages wait unencoded, and reads and watch events wait. */

@@ -1,12 +1,12 @@
 package lockstep.node;
 
-import lockstep.protocol.ClientFrame;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
@@ -19,7 +19,6 @@ import lockstep.transport.NettyNetwork;
 import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
-import lockstep.wire.WireWriter;
 
 /** A client that speaks the protocol directly, without the windows of the real one. */
 final class ProtocolClient implements ConnectionHandler, AutoCloseable {

@@ -1,11 +1,10 @@
 package lockstep.client.connection;
 
-import lockstep.protocol.ClientFrame;
 import java.util.concurrent.TimeUnit;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.transport.Connection;
 import lockstep.transport.EventLoop;
-import lockstep.wire.Codec;
 import lockstep.wire.WireWriter;
 
 /**
@@ -22,7 +21,6 @@ final class FrameWindow {
 
   /** A frame of this size costs little per message, and does not wait. */
   private static final int FULL_FRAME_BYTES = 16 * 1024;
-
 
   private final EventLoop loop;
   private final Connection connection;

@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import lockstep.protocol.ClientFrame;
 import java.io.Closeable;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.HandshakeReply;

@@ -1,12 +1,12 @@
 package lockstep.simulation.workload;
 
-import lockstep.protocol.ClientFrame;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.Handshake;
@@ -76,7 +76,8 @@ class LateReplyTest {
             .toList();
     sockets.forEach(socket -> socket.setReadingPaused(true));
     client.sendFrame(
-        ClientFrame.encode(List.of(new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a")))));
+        ClientFrame.encode(
+            List.of(new ClientMessage.Read(0, 1, CommitReceipt.NONE, ObjectName.of("a")))));
     nodes.scheduler.runFor(20 * MILLISECOND);
     if (isLeaderReplaced) {
       leader.startOutage(/* isPowerLoss= */ false);

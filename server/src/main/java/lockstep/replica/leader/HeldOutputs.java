@@ -10,9 +10,9 @@ import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages to clients and the completions that wait for one commit, in order. A small message is
- * encoded at once, while its objects are in the CPU cache, and consecutive ones for one client leave
- * as one run. A large one shares its value with the state until its client has room for it.
+ * The messages to clients and the completions that wait for one commit, in order. A small message
+ * is encoded at once, while its objects are in the CPU cache, and consecutive ones for one client
+ * leave as one run. A large one shares its value with the state until its client has room for it.
  */
 final class HeldOutputs {
   private static final Codec<ServerMessage> CODEC = Codec.of(ServerMessage.class);

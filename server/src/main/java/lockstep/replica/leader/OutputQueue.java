@@ -9,7 +9,6 @@ import lockstep.replica.context.ReplicaContext;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkMessage;
 import lockstep.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a leader's outputs, in order, until their entry commits and a majority confirms the leader.
@@ -94,7 +93,8 @@ final class OutputQueue {
             context.nanoTime()));
     unsealedLinkMessages.clear();
     heldBytes += entryBytes;
-    unsealedOutputs = new HeldOutputs(spareBuffers.isEmpty() ? new WireWriter() : spareBuffers.pop());
+    unsealedOutputs =
+        new HeldOutputs(spareBuffers.isEmpty() ? new WireWriter() : spareBuffers.pop());
     unsealedBytes = 0;
   }
 

@@ -1,6 +1,7 @@
 package lockstep.shard.channel;
 
 import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
