@@ -11,4 +11,14 @@ package lockstep.protocol;
  *     is none
  */
 public record ChannelStatistics(
-    int bufferedCount, int delayedCount, int heldCount, int takerCount, long oldestAgeMillis) {}
+    int bufferedCount, int delayedCount, int heldCount, int takerCount, long oldestAgeMillis) {
+  /** Returns the statistics of this and {@code other} as one queue with common takers. */
+  public ChannelStatistics addStatistics(ChannelStatistics other) {
+    return new ChannelStatistics(
+        (int) Math.min((long) bufferedCount + other.bufferedCount, Integer.MAX_VALUE),
+        delayedCount + other.delayedCount,
+        heldCount + other.heldCount,
+        Math.max(takerCount, other.takerCount),
+        Math.max(oldestAgeMillis, other.oldestAgeMillis));
+  }
+}

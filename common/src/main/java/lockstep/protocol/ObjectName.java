@@ -2,6 +2,7 @@ package lockstep.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
@@ -70,17 +71,30 @@ public final class ObjectName implements Comparable<ObjectName> {
    * decides from it which shard owns the name.
    */
   public int getShard(int shardCount) {
+    return (int) ((Integer.toUnsignedLong(getShardHash()) * shardCount) >>> Integer.SIZE);
+  }
+
+  int getShardHash() {
     int known = shardHash;
     if (known == 0) {
       computeHashes();
       known = shardHash;
     }
-    return (int) ((Integer.toUnsignedLong(known) * shardCount) >>> Integer.SIZE);
+    return known;
+  }
+
+  /** Returns whether this name has the prefix of a {@link TopicName}, which is no UTF-8. */
+  public boolean isTopicName() {
+    return bytes[0] == TopicName.PREFIX && bytes.length >= TopicName.HEADER_BYTES;
   }
 
   private void computeHashes() {
     long fullHash = computeHash(bytes, 0, bytes.length);
     hash = (int) fullHash;
+    if (isTopicName()) {
+      shardHash = ByteBuffer.wrap(bytes).getInt(1);
+      return;
+    }
     int tagStart = findByte('{', 0) + 1;
     int tagEnd = findTagEnd(tagStart);
     shardHash =
@@ -152,6 +166,7 @@ public final class ObjectName implements Comparable<ObjectName> {
 
   @Override
   public String toString() {
-    return new String(bytes, UTF_8);
+    TopicName topicName = TopicName.parse(this);
+    return topicName != null ? topicName.toString() : new String(bytes, UTF_8);
   }
 }

@@ -406,4 +406,8 @@ public sealed interface Operation {
       var unused = DelayedNack.convertToMillis(Duration.ofMillis(delayMillis));
     }
   }
+
+  /** Manages a part of a topic, whose {@link TopicName} is {@code channel}. */
+  @Tag(210)
+  record UseTopic(ObjectName channel, TopicRequest request) implements ChannelOperation {}
 }

@@ -109,4 +109,12 @@ public sealed interface Result {
   /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}
+
+  /** The topic exists with {@code settings}. */
+  @Tag(210)
+  record TopicOpened(TopicSettings settings) implements Result {}
+
+  /** Answers {@link Operation.GetStatistics} for a feed that has missed values of its partition. */
+  @Tag(211)
+  record Lagged(long missedCount) implements Result {}
 }

@@ -7,6 +7,11 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences between readings on one process have meaning. */
   long nanoTime();
 
+  /** Returns the time since 1970, which can jump. */
+  default long currentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** Returns the CPU time of the loop's thread; by default it never waits. Called on the loop. */
   default long getCpuNanos() {
     return nanoTime();

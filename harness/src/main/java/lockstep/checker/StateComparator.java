@@ -46,7 +46,9 @@ final class StateComparator {
           "RecordPool.byteCount",
           "RecordTable.captures",
           "RecordTable.hashes",
-          "RecordTable.records");
+          "RecordTable.records",
+          "TopicTable.sealedBlocks",
+          "TopicTable.unstampedPartitions");
 
   /** It keeps the ids of ended deliveries for a while. */
   private static final String DELIVERY_IDS_FIELD = "Subscription.deliveryIds";

@@ -71,4 +71,10 @@ public sealed interface RecoveryRequest {
   /** Refused if restored replicas of {@code heapBytes} in total do not fit on the node. */
   @Tag(150)
   record CheckCapacity(long heapBytes) implements RecoveryRequest {}
+
+  /**
+   * Appends encoded blocks of topics to the segments of {@code shard}, before its {@link Upload}.
+   */
+  @Tag(210)
+  record UploadBlocks(int shard, List<byte[]> blocks) implements RecoveryRequest {}
 }

@@ -50,6 +50,7 @@ public final class ResourceMonitor {
   private final DiskThresholds thresholds;
   private final long minWalBytes;
   private final MemoryAccount state;
+  private final TopicBudget topicBudget;
   private ResourceLevel diskLevel = ResourceLevel.NORMAL;
   private ResourceLevel heapLevel = ResourceLevel.NORMAL;
   private long lastSyncedPosition;
@@ -62,6 +63,7 @@ public final class ResourceMonitor {
     thresholds = services.admission().getThresholds();
     minWalBytes = MIN_WAL_SEGMENT_COUNT * services.options().walSegmentBytes();
     state = services.memory().openAccount(MemoryBudget.Use.STATE);
+    topicBudget = new TopicBudget(loops, services);
   }
 
   NodeCapacity getCapacity() {
@@ -91,6 +93,11 @@ public final class ResourceMonitor {
   /** Thread-safe. */
   public long getStateHeapBytes() {
     return state.getBytes();
+  }
+
+  /** Thread-safe. */
+  public TopicBudget.Reading getTopicReading() {
+    return topicBudget.getReading();
   }
 
   void handleTick() {
@@ -130,6 +137,7 @@ public final class ResourceMonitor {
             findPressuresByShard(),
             services.memory().getLoadableBytes() < 0 ? findExcessShards() : List.of());
     services.admission().handleSample(sample);
+    topicBudget.handleSample(sample.spareDiskBytes());
   }
 
   /** Pressure ends only with a margin, so that it does not start again with the next write. */

@@ -96,7 +96,8 @@ final class WalCompactor {
       if (usage.isCheckpointing()) {
         checkpointCount++;
       } else if (usage.logBytes()
-          > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())) {
+              > Math.max(minWalBytes / BUSY_SHARD_DIVISOR, 4 * usage.stateBytes())
+          || (usage.segments().needsCheckpoint() && usage.logBytes() > 0)) {
         busiest = host;
       } else if (oldest == null || usage.pinnedPosition() < oldest.getUsage().pinnedPosition()) {
         oldest = host;

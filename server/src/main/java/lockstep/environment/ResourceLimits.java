@@ -8,11 +8,13 @@ import lockstep.memory.MemoryBudget;
  * @param diskReserveBytes free space that growth may not use, besides the room for snapshots
  * @param heapBytes the maximum size of the heap
  * @param maxStateBytes estimated heap of all replicas above which they may not grow
+ * @param maxTopicBytes the most disk space for topics, which also depends on the free space
  */
 public record ResourceLimits(
     long diskReserveBytes,
     long heapBytes,
     long maxStateBytes,
+    long maxTopicBytes,
     int maxClientConnections,
     int maxConnectionsPerHost) {
   /** Heap that a server needs for its code and its buffers. */
@@ -25,7 +27,12 @@ public record ResourceLimits(
   public static ResourceLimits createDefaults(long heapBytes) {
     long usableBytes = Math.max(heapBytes - BASE_HEAP_BYTES, heapBytes / 4);
     return new ResourceLimits(
-        512L << 20, heapBytes, usableBytes / 100 * STATE_HEAP_PERCENT, 16_384, 4096);
+        512L << 20,
+        heapBytes,
+        usableBytes / 100 * STATE_HEAP_PERCENT,
+        Long.MAX_VALUE,
+        16_384,
+        4096);
   }
 
   /** Returns whether {@code stateHeapBytes} also exceeds the slack above {@link #maxStateBytes}. */

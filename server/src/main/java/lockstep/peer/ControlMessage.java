@@ -7,6 +7,7 @@ import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.evaluation.StalledCalls;
 import lockstep.memory.ResourcePressure;
+import lockstep.memory.TopicPressure;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
@@ -44,6 +45,7 @@ public sealed interface ControlMessage {
       boolean isCallerAlive,
       boolean isDegraded,
       @Nullable ResourcePressure pressure,
+      @Nullable TopicPressure topicPressure,
       List<Observation> observations)
       implements ControlMessage {}
 

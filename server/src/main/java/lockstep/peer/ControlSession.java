@@ -69,6 +69,7 @@ public final class ControlSession implements InboundSession {
             directory.isAlive(boot.nodeId()),
             directory.isDegraded(),
             directory.getResourcePressure(),
+            directory.getTopicPressure(),
             positions.listObservations(boot)));
   }
 }

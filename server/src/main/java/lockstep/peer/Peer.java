@@ -2,6 +2,7 @@ package lockstep.peer;
 
 import java.util.List;
 import lockstep.memory.ResourcePressure;
+import lockstep.memory.TopicPressure;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Peer {
   private volatile @Nullable Address resolvedAddress;
   private volatile boolean isDegraded;
   private volatile @Nullable ResourcePressure pressure;
+  private volatile @Nullable TopicPressure topicPressure;
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
@@ -99,6 +101,10 @@ public final class Peer {
     return isAlive ? pressure : null;
   }
 
+  @Nullable TopicPressure getTopicPressure() {
+    return isAlive ? topicPressure : null;
+  }
+
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
   public long getIncarnation() {
     return incarnation;
@@ -146,6 +152,7 @@ public final class Peer {
       lastDegradedNanos = nowNanos;
     }
     pressure = pong.pressure();
+    topicPressure = pong.topicPressure();
     if (!isAlive || reachesThisNode) {
       oneWaySinceNanos = nowNanos;
     }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.memory.ResourcePressure;
+import lockstep.memory.TopicPressure;
 import lockstep.transport.Address;
 import lockstep.wire.VersionRange;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class PeerDirectory {
   private volatile boolean isSlow;
 
   private volatile @Nullable ResourcePressure pressure;
+  private volatile @Nullable TopicPressure topicPressure;
 
   public PeerDirectory(
       String clusterName, int newestVersion, PeerHello.Boot boot, ClusterDescriptor descriptor) {
@@ -148,6 +150,22 @@ public final class PeerDirectory {
 
   public void setResourcePressure(@Nullable ResourcePressure newPressure) {
     pressure = newPressure;
+  }
+
+  public @Nullable TopicPressure getTopicPressure() {
+    return topicPressure;
+  }
+
+  public void setTopicPressure(@Nullable TopicPressure newPressure) {
+    topicPressure = newPressure;
+  }
+
+  /** Returns the pressure on the topics of this node and of each live peer that has any. */
+  public List<TopicPressure> findTopicPressures() {
+    return Stream.concat(
+            Stream.ofNullable(topicPressure), getPeers().stream().map(Peer::getTopicPressure))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the resource pressure of this node and of each live peer that has any. */

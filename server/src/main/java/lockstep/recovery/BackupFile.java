@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -60,7 +61,7 @@ public record BackupFile(
     int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      ShardState state = readState(path, shard, shardCount);
+      ShardState state = readState(path, shard, shardCount, blocks -> {});
       version = Math.max(version, state.version);
       decisions.addOutboxes(state);
       heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
@@ -89,14 +90,24 @@ public record BackupFile(
 
   /** Loads the state of {@code shard}, in the current format. */
   public ShardState readState(int shard) throws IOException {
-    return readState(path, shard, shardCount);
+    return readState(shard, blocks -> {});
   }
 
-  private static ShardState readState(Path path, int shard, int shardCount) throws IOException {
+  /** Also passes the blocks of the shard's topics to {@code visitor}. */
+  ShardState readState(int shard, Consumer<List<byte[]>> visitor) throws IOException {
+    return readState(path, shard, shardCount, visitor);
+  }
+
+  private static ShardState readState(
+      Path path, int shard, int shardCount, Consumer<List<byte[]>> visitor) throws IOException {
     return readEntry(
         path,
         BackupArchive.getEntryName(shard),
-        input -> ShardStateMachineFactory.readState(shard, shardCount, input));
+        input -> {
+          ShardState state = ShardStateMachineFactory.readState(shard, shardCount, input);
+          BackupBlocks.readBlocks(input, state.topics.createManifest(), visitor);
+          return state;
+        });
   }
 
   /** Checks the entry's checksum, which {@link ZipFile} does not, before it parses any byte. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ public final class ClusterRestore {
             Placement.getInitialMembership(descriptor, shard).members().stream()
                 .map(member -> requireNonNull(connections.get(member.nodeId())))
                 .toList();
-        ShardState state = backup.readState(shard);
+        ShardState state = uploadBlocks(backup, shard, replicas, progress);
         backup.decisions().prepareRestore(state);
         uploadState(state, replicas, progress);
       }
@@ -110,6 +111,28 @@ public final class ClusterRestore {
                 Placement.getInitialMembership(descriptor, shard).findMemberOnNode(nodeId) != null)
         .mapToLong(backup.heapBytesByShard()::get)
         .sum();
+  }
+
+  /** Uploads the blocks of the topics of {@code shard}, and returns its state. */
+  private static ShardState uploadBlocks(
+      BackupFile backup, int shard, List<AdminConnection> replicas, Progress progress)
+      throws IOException {
+    try {
+      return backup.readState(
+          shard,
+          blocks -> {
+            RecoveryRequest upload = new RecoveryRequest.UploadBlocks(shard, blocks);
+            try {
+              AdminConnection.runStep(replicas, connection -> upload, STEP_TIMEOUT);
+            } catch (IOException failure) {
+              // The file would otherwise be reported as the cause.
+              throw new UncheckedIOException(failure);
+            }
+            blocks.forEach(block -> progress.countBytes(block.length));
+          });
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
   }
 
   private static void uploadState(

@@ -25,10 +25,12 @@ import lockstep.replica.checkpoint.TailCopier;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage;
 import lockstep.replica.leader.Leadership;
+import lockstep.replica.recovery.ForcedState;
 import lockstep.replica.recovery.RecoveryState;
 import lockstep.replica.recovery.UnchosenReplica;
 import lockstep.replica.state.ReplicaState;
 import lockstep.replica.state.StateSizeEstimate;
+import lockstep.replica.topic.ReplicaSegments;
 import lockstep.replica.transfer.TransferPlanner;
 import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.WalRecord;
@@ -67,6 +69,7 @@ final class Replica {
   private final RaftReplica raft;
   private final RaftLog log;
   private final ReplicaState state;
+  private final ReplicaSegments segments;
   private final Checkpointer checkpointer;
   private final TransferPlanner transferPlanner;
   private final RecoveryState recovery;
@@ -106,9 +109,15 @@ final class Replica {
     recovery = new RecoveryState(shard, raft, context);
     commitRecorder = new CommitRecorder(shard, raft, context);
     state = new ReplicaState(shard, log, context, () -> step(this::handleLoaded));
+    segments = state.getSegments();
     checkpointer =
         new Checkpointer(
-            shard, raft, snapshotIndex, context, header -> step(() -> handlePublished(header)));
+            shard,
+            raft,
+            snapshotIndex,
+            segments,
+            context,
+            header -> step(() -> handlePublished(header)));
     tailCopier = new TailCopier(shard, raft, io, state, checkpointer, commitRecorder, context);
     transferPlanner =
         new TransferPlanner(
@@ -139,6 +148,21 @@ final class Replica {
 
   Checkpointer getCheckpointer() {
     return checkpointer;
+  }
+
+  ReplicaSegments getSegments() {
+    return segments;
+  }
+
+  /** Keeps the blocks of the present state. Call it in a step. */
+  ReplicaSegments.Pin pinBlocks() {
+    writeCommittedBlocks();
+    return segments.pinBlocks();
+  }
+
+  private void writeCommittedBlocks() {
+    state.collectBlocks(state.getAppliedIndex());
+    segments.handleCommit(raft.getCommitIndex());
   }
 
   boolean isLoaded() {
@@ -196,6 +220,7 @@ final class Replica {
     }
     boolean isCommitted = append.commitIndex() > append.previousIndex();
     return !state.isSuspended()
+        && !segments.isBackedUp()
         && context.getServices().admission().tryAdmitEntries(bytes, isCommitted);
   }
 
@@ -248,6 +273,8 @@ final class Replica {
   }
 
   private void maintainState() {
+    writeCommittedBlocks();
+    segments.handleTick();
     checkpointer.writeIfCommitted();
     if (checkpointer.dropStalledCapture()) {
       LOGGER.info("shard {}: reloading to checkpoint at index {}", shard, raft.getCommitIndex());
@@ -267,6 +294,7 @@ final class Replica {
 
   /** Ends every step: follows Raft's role, and applies or releases what has committed. */
   private void processRaftOutput() {
+    segments.handleCommit(raft.getCommitIndex());
     if (recovery.takeStepDownRequest()) {
       stepDown();
     }
@@ -308,6 +336,7 @@ final class Replica {
     StateMachine machine = state.acquireMachine();
     if (machine != null && state.getAppliedIndex() > checkpointer.getSnapshotIndex()) {
       if (!checkpointer.isBusy()) {
+        writeCommittedBlocks();
         checkpointer.startWriting(machine, state.getAppliedIndex());
       }
       return;
@@ -348,7 +377,7 @@ final class Replica {
         leader == null ? Long.MAX_VALUE : findPosition(leader.getFirstNeededIndex()),
         size.getStateBytes() + tailCopier.getSuspendedBytes(),
         size.getHeapBytes(),
-        size.getHeapBytes() + log.getCacheBytes(),
+        size.getHeapBytes() + log.getCacheBytes() + segments.getFiles().getQueuedBytes(),
         size.getReplayExcessBytes(),
         logBytes,
         tailCopier.getCopiedBytes(),
@@ -357,7 +386,8 @@ final class Replica {
         /* isCheckpointing= */ !identity.isSynced(syncedPosition)
             || checkpointer.isBusy()
             || tailCopier.isBusy(),
-        /* isSettled= */ isReadyToLead() && raft.getMembership().isVoter(getReplicaId()));
+        /* isSettled= */ isReadyToLead() && raft.getMembership().isVoter(getReplicaId()),
+        segments.measureUsage(size.getTopics(), size.getStateBytes()));
   }
 
   /** Returns the WAL position of entry {@code index}, or Long.MAX_VALUE after the last one. */
@@ -378,6 +408,7 @@ final class Replica {
   void stop() {
     stepDown();
     state.discard();
+    segments.closeFiles();
     isStopped = true;
   }
 
@@ -399,14 +430,21 @@ final class Replica {
 
   /** Ends this replica, and returns its state after every entry, committed or not. */
   UnchosenReplica stopAsUnchosen() {
-    return new UnchosenReplica(shard, getReplicaId(), log.getLastIndex(), stopAfterAllEntries());
+    return new UnchosenReplica(
+        shard, getReplicaId(), log.getLastIndex(), stopAfterAllEntries(), segments.getFiles());
   }
 
   /** As {@link #stopAsUnchosen}, for a replica whose state the shard continues from. */
-  StateMachine stopAfterAllEntries() {
+  ForcedState stopAsForced() {
+    return new ForcedState(stopAfterAllEntries(), segments.getFiles(), /* isOwnCopy= */ true);
+  }
+
+  private StateMachine stopAfterAllEntries() {
     stepDown();
     state.applyThrough(log.getLastIndex(), Long.MAX_VALUE);
     StateMachine machine = Objects.requireNonNull(state.acquireMachine());
+    state.collectBlocks(log.getLastIndex());
+    segments.handleCommit(log.getLastIndex());
     stop();
     return machine;
   }
@@ -493,6 +531,7 @@ final class Replica {
   }
 
   private void handlePublished(SnapshotFormat.Header header) {
+    segments.handlePublished(header.manifest());
     LogPrefix prefix = header.prefix();
     boolean wasLogDiscarded = raft.installSnapshot(prefix);
     if (wasLogDiscarded) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Lineage;
@@ -22,9 +23,11 @@ import lockstep.replica.checkpoint.IdentityStore;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage;
 import lockstep.replica.leader.Leadership;
+import lockstep.replica.recovery.ForcedState;
 import lockstep.replica.recovery.RecoveryState;
 import lockstep.replica.recovery.TermSkip;
 import lockstep.replica.recovery.UnchosenReplica;
+import lockstep.replica.topic.ReplicaSegments;
 import lockstep.replica.transfer.SnapshotSender;
 import lockstep.replica.wal.RecoveredShard;
 import lockstep.replica.wal.SeedSnapshot;
@@ -35,7 +38,6 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
-import lockstep.storage.SnapshotStore;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +65,7 @@ public final class ShardHost {
 
   private boolean mayHaveLostReplica;
 
-  /** Whether the snapshot of a deleted replica may still exist, and whether it is being deleted. */
+  /** Whether the files of a deleted replica may still exist, and whether they are being deleted. */
   private boolean hasStaleSnapshot;
 
   private boolean isDeletingSnapshot;
@@ -140,7 +142,7 @@ public final class ShardHost {
     } else if (recovered.identity() instanceof Vote vote) {
       resumeReplica(vote, recovered);
     } else if (recovered.identity() instanceof Tombstone) {
-      hasStaleSnapshot = recovered.snapshot() != null;
+      hasStaleSnapshot = true;
     } else {
       Member member = findOwnMember(getOrigin().membership());
       if (member != null) {
@@ -188,6 +190,12 @@ public final class ShardHost {
       snapshotSender.handleRequest(sourceNodeId, request);
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
+    } else if (message instanceof ReplicaMessage.BlockRequest request) {
+      if (replica.getRecovery().findRole() != ReplicaRole.DIVERGED) {
+        replica.getSegments().handleRequest(sourceNodeId, request);
+      }
+    } else if (message instanceof ReplicaMessage.BlockReply reply) {
+      replica.getSegments().handleReply(reply);
     } else if (message instanceof ReplicaMessage.ReplicaGone gone) {
       stepLeader(leader -> leader.getMaintenance().replaceMember(gone.replicaId()));
     } else {
@@ -341,12 +349,11 @@ public final class ShardHost {
   public CompletableFuture<?> startEpoch(
       int epoch,
       long unixSeconds,
-      @Nullable StateMachine state,
+      @Nullable ForcedState state,
       List<Integer> formerNodeIds,
       List<Lineage> parents) {
     UnchosenReplica unchosen = state != null && replica != null ? replica.stopAsUnchosen() : null;
-    StateMachine machine =
-        state != null ? state : Objects.requireNonNull(replica).stopAfterAllEntries();
+    ForcedState source = state != null ? state : Objects.requireNonNull(replica).stopAsForced();
     replica = null;
     isReplacingReplica = true;
     hasStaleSnapshot = false;
@@ -363,12 +370,7 @@ public final class ShardHost {
           if (unchosen != null) {
             unchosen.writeBackup(context.getServices());
           }
-          machine.startEpoch(epoch);
-          SnapshotStore.Writer writer =
-              SeedSnapshot.createWriter(
-                  context.getServices().snapshots(), shard, epoch, membership);
-          machine.captureSnapshot().writeTo(writer.getOutput());
-          writer.publish();
+          source.publishSeed(shard, epoch, membership, context.getServices());
         },
         () -> {
           isReplacingReplica = false;
@@ -377,6 +379,11 @@ public final class ShardHost {
           completion.complete(true);
         });
     return completion;
+  }
+
+  /** Keeps the blocks of the present state for a backup. Call it in a step of the leader. */
+  public ReplicaSegments.Pin pinBlocks() {
+    return Objects.requireNonNull(replica).pinBlocks();
   }
 
   /** Returns null unless this node leads the shard. */
@@ -524,7 +531,10 @@ public final class ShardHost {
     if (!isDeletingSnapshot && identity.isSynced(context.getServices().wal().getSyncedPosition())) {
       isDeletingSnapshot = true;
       context.runInBackground(
-          () -> context.getServices().snapshots().delete(shard),
+          () -> {
+            context.getServices().snapshots().delete(shard);
+            context.getServices().segments().deleteShard(shard);
+          },
           () -> {
             isDeletingSnapshot = false;
             hasStaleSnapshot = false;

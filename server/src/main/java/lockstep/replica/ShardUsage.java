@@ -1,6 +1,7 @@
 package lockstep.replica;
 
 import lockstep.cluster.NodeLoad.ShardLoad;
+import lockstep.replica.topic.SegmentUsage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,23 @@ public record ShardUsage(
     long entryCount,
     @Nullable ShardLoad load,
     boolean isCheckpointing,
-    boolean isSettled) {
-
+    boolean isSettled,
+    SegmentUsage segments) {
   static ShardUsage createWithoutReplica(
       long pinnedPosition, boolean isSyncing, boolean isSettled) {
     return new ShardUsage(
-        pinnedPosition, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, null, isSyncing, isSettled);
+        pinnedPosition,
+        Long.MAX_VALUE,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        isSyncing,
+        isSettled,
+        SegmentUsage.NONE);
   }
 }

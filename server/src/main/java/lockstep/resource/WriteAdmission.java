@@ -2,6 +2,7 @@ package lockstep.resource;
 
 import java.util.Map;
 import lockstep.memory.ResourcePressure;
+import lockstep.memory.TopicPressure;
 import lockstep.storage.WriteAheadLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class WriteAdmission {
   private final long segmentBytes;
   private final LogThrottle throttle;
   private volatile ResourceStatus status;
+  private volatile Map<Integer, TopicPressure> topicPressures = Map.of();
 
   /** Admitted bytes of catch-ups that the last sample may not reflect. Each sample halves them. */
   private long recentBytes;
@@ -63,6 +65,15 @@ public final class WriteAdmission {
 
   public ResourceStatus getStatus() {
     return status;
+  }
+
+  /** Returns the shards that have a replica on a node whose topics are near their disk budget. */
+  public Map<Integer, TopicPressure> getTopicPressures() {
+    return topicPressures;
+  }
+
+  public void setTopicPressures(Map<Integer, TopicPressure> pressures) {
+    topicPressures = pressures;
   }
 
   public synchronized void handleSample(ResourceStatus sample) {

@@ -146,6 +146,10 @@ public record ServerConfiguration(
             createSizeParser("1MiB", "1048576GiB"),
             defaults.maxStateBytes()),
         file.getValue(
+            Setting.MAX_TOPIC_SIZE,
+            createSizeParser("1MiB", "1048576GiB"),
+            defaults.maxTopicBytes()),
+        file.getValue(
             Setting.MAX_CLIENT_CONNECTIONS,
             createIntParser(1, 1_000_000),
             defaults.maxClientConnections()),

@@ -68,6 +68,8 @@ public interface LeaderContext {
 
   MemoryBudget getMemory();
 
+  TopicContext getTopicContext();
+
   /** Returns whether the current input has kept the thread for so long that it should end. */
   boolean isInputOverdue();
 

@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
 
 /**
@@ -7,13 +8,14 @@ import lockstep.time.Timeouts;
  * applied, so replicas may differ in them.
  *
  * @param maxBatchSize the most due puts in one command, and the most TTL deletions in one input
+ * @param topicLayout the sizes for new topics
  */
-public record ShardOptions(Timeouts timeouts, int maxBatchSize) {
+public record ShardOptions(Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout) {
   private static final int DEFAULT_MAX_BATCH_SIZE = 1024;
 
   public static final ShardOptions DEFAULTS = new ShardOptions(Timeouts.DEFAULTS);
 
   public ShardOptions(Timeouts timeouts) {
-    this(timeouts, DEFAULT_MAX_BATCH_SIZE);
+    this(timeouts, DEFAULT_MAX_BATCH_SIZE, TopicLayout.DEFAULT);
   }
 }

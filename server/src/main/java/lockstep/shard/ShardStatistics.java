@@ -1,5 +1,7 @@
 package lockstep.shard;
 
+import lockstep.shard.topic.TopicUsage;
+
 /**
  * Counts that describe a shard's state.
  *
@@ -18,7 +20,8 @@ public record ShardStatistics(
     long parkedWriteCount,
     int pendingTransactionCount,
     long outboxMessageCount,
-    int bundleCount) {
+    int bundleCount,
+    TopicUsage topics) {
   public static final int OBJECT_OVERHEAD_BYTES = 40;
   public static final int VALUE_OVERHEAD_BYTES = 64;
 

@@ -3,6 +3,9 @@ package lockstep.shard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.TopicBlock;
 
 /**
  * The replicated state of one shard: a deterministic function of its log entries. It has no thread,
@@ -34,10 +37,22 @@ public interface StateMachine {
   /** Returns the highest epoch of any shard that this state knows of. */
   int findHighestEpoch();
 
+  /**
+   * Returns the blocks of topics that the commands since the last call have sealed, which the
+   * caller stores once those have committed. Unlike the other methods, it is thread-safe.
+   */
+  List<TopicBlock> takeSealedBlocks();
+
+  /** Deletes a segment that is lost, and the earlier ones of its partition. It has no leader. */
+  void dropSegment(long segmentId);
+
   /** Immutable state, which any thread may write out. Equal states write equal bytes. */
   interface Snapshot {
     /** Returns the encoded state, in a stream that needs no closing. */
     InputStream openStream();
+
+    /** Returns the files of topics that the state refers to. */
+    SegmentManifest getManifest();
 
     default void writeTo(OutputStream output) throws IOException {
       openStream().transferTo(output);

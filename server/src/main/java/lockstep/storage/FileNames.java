@@ -20,24 +20,28 @@ record FileNames(long incarnation) {
   static final String TEMPORARY_SUFFIX = ".tmp";
   static final String QUARANTINE_PREFIX = "quarantine-";
 
-  private static final Pattern DATA_FILE = Pattern.compile("(wal|snapshot)-[0-9a-f]{16}-.+");
+  private static final Pattern DATA_FILE = Pattern.compile("(wal|snapshot|topic)-[0-9a-f]{16}-.+");
 
   private static final Pattern QUARANTINED_DATA_FILE =
-      Pattern.compile(QUARANTINE_PREFIX + "(?:wal|snapshot)-([0-9a-f]{16})-.+");
+      Pattern.compile(QUARANTINE_PREFIX + "(?:wal|snapshot|topic)-([0-9a-f]{16})-.+");
 
-  /** Returns the incarnation of the quarantined WAL or snapshot file {@code name}, or null. */
+  /**
+   * Returns the incarnation of the quarantined WAL, snapshot or topic file {@code name}, or null.
+   */
   static @Nullable Long parseQuarantinedIncarnation(String name) {
     Matcher matcher = QUARANTINED_DATA_FILE.matcher(name);
     return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : null;
   }
 
-  /** Returns whether {@code name} is a WAL or snapshot file of any incarnation. */
+  /** Returns whether {@code name} is a WAL, snapshot or topic file of any incarnation. */
   static boolean isDataFile(String name) {
     return DATA_FILE.matcher(name).matches();
   }
 
   boolean isOwnFile(String name) {
-    return name.startsWith(getWalPrefix()) || name.startsWith(getSnapshotPrefix());
+    return name.startsWith(getWalPrefix())
+        || name.startsWith(getSnapshotPrefix())
+        || name.startsWith(getTopicPrefix());
   }
 
   String getManifestName() {
@@ -59,6 +63,14 @@ record FileNames(long incarnation) {
   /** Returns the name under which this incarnation keeps the metadata of the one it replaced. */
   String getReplacedMetadataName() {
     return QUARANTINE_PREFIX + "before-" + formatIncarnation() + "-" + METADATA;
+  }
+
+  String getTopicPrefix(int shard) {
+    return getTopicPrefix() + shard + "-";
+  }
+
+  String getTopicPrefix() {
+    return "topic-" + formatIncarnation() + "-";
   }
 
   private String getWalPrefix() {

@@ -53,6 +53,10 @@ public final class InactiveStorage implements Closeable {
     return metadata.incarnation();
   }
 
+  public SegmentStore getSegments() {
+    return new SegmentStore(disk, metadata.incarnation());
+  }
+
   public SnapshotStore getSnapshots() {
     return snapshots;
   }

@@ -2,7 +2,9 @@ package lockstep.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -42,6 +44,11 @@ public final class NodeStorage implements Closeable {
   private final AtomicFile<NodeMetadata> metadataFile;
   private final SegmentedWal wal;
   private final SnapshotStore snapshots;
+  private final SegmentStore segments;
+
+  /** By shard, the files that the present restore has written. Guarded by this object's monitor. */
+  private final Map<Integer, SegmentFiles> restoredSegments = new HashMap<>();
+
   private final UnchosenFiles unchosenFiles;
 
   /** Deleting large files is slow, and must not delay a change of the metadata. */
@@ -58,6 +65,7 @@ public final class NodeStorage implements Closeable {
     this.wal = wal;
     unchosenFiles = new UnchosenFiles(disk);
     snapshots = new ChunkedSnapshotStore(disk, new FileNames(metadata.incarnation()));
+    segments = new SegmentStore(disk, metadata.incarnation());
   }
 
   /**
@@ -106,6 +114,10 @@ public final class NodeStorage implements Closeable {
 
   public UnchosenFiles getUnchosenFiles() {
     return unchosenFiles;
+  }
+
+  public SegmentStore getSegments() {
+    return segments;
   }
 
   public SnapshotStore getSnapshots() {
@@ -159,6 +171,34 @@ public final class NodeStorage implements Closeable {
     for (int shard : snapshots.listShards()) {
       snapshots.delete(shard);
     }
+    restoredSegments.clear();
+    segments.deleteAllShards();
+  }
+
+  /** Stores blocks of topics, unless another restore has begun or the cluster exists. */
+  public synchronized void appendRestoredBlocks(
+      long clusterId, int shard, List<TopicBlock.Encoded> blocks) throws IOException {
+    requireRestore(clusterId);
+    restoredSegments
+        .computeIfAbsent(shard, unused -> segments.openShard(shard, () -> SegmentManifest.EMPTY))
+        .appendBlocks(blocks);
+  }
+
+  /** Makes the restored blocks of {@code shard} durable, and returns their manifest. */
+  public synchronized SegmentManifest syncRestoredSegments(int shard) throws IOException {
+    SegmentFiles files = restoredSegments.get(shard);
+    List<SegmentManifest.Extent> extents = files == null ? List.of() : files.listExtents();
+    if (files == null || extents.isEmpty()) {
+      return SegmentManifest.EMPTY;
+    }
+    files.closeFiles();
+    return new SegmentManifest(extents.get(extents.size() - 1).segmentId(), extents);
+  }
+
+  private void requireRestore(long clusterId) throws IOException {
+    if (hasOtherRestore(clusterId) || metadata.descriptor() != null) {
+      throw new IOException("another restore has replaced this one");
+    }
   }
 
   /** Returns whether the directory is reserved for a restore that is not {@code clusterId}. */
@@ -170,9 +210,7 @@ public final class NodeStorage implements Closeable {
   /** Publishes {@code writer}, unless another restore has begun or the cluster exists. */
   public synchronized void publishRestoredSnapshot(long clusterId, SnapshotStore.Writer writer)
       throws IOException {
-    if (hasOtherRestore(clusterId) || metadata.descriptor() != null) {
-      throw new IOException("another restore has replaced this one");
-    }
+    requireRestore(clusterId);
     writer.publish();
   }
 

@@ -31,6 +31,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
+import lockstep.protocol.TopicName;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -258,7 +259,7 @@ class ArbitraryMessagesTest {
       if (type instanceof ParameterizedType list) {
         return generateList(() -> generateComponent(list.getActualTypeArguments()[0], shard));
       }
-      Class<?> raw = (Class<?>) type;
+      Class<?> raw = type == Integer.class ? int.class : (Class<?>) type;
       Supplier<?> generator =
           Map.<Class<?>, Supplier<?>>of(
                   long.class,
@@ -272,7 +273,10 @@ class ArbitraryMessagesTest {
                   byte[].class,
                   () -> new byte[choose(List.of(0, 1, 5000))],
                   ObjectName.class,
-                  () -> names.get(shard + SHARD_COUNT * random.nextInt(2)),
+                  () ->
+                      random.nextInt(3) == 0
+                          ? generateTopicName(shard)
+                          : names.get(shard + SHARD_COUNT * random.nextInt(2)),
                   DeliveryId.class,
                   this::generateDelivery,
                   ChannelBuffer.class,
@@ -288,6 +292,25 @@ class ArbitraryMessagesTest {
         return generateComponent(choose(List.of(raw.getPermittedSubclasses())), shard);
       }
       return generateRecord(raw, shard);
+    }
+
+    /** Returns a name of any kind on {@code shard}, which may be cut short or have a wrong byte. */
+    private ObjectName generateTopicName(int shard) {
+      TopicName topic = TopicName.ofTopic("events", SHARD_COUNT);
+      long keyHash = Long.divideUnsigned(-1L, 2L * SHARD_COUNT) * (2L * shard + 1);
+      byte[] bytes =
+          choose(
+                  List.of(
+                      topic.toDescriptor().toObjectName(),
+                      topic.toPartition(shard).toObjectName(),
+                      TopicName.createKeyName(topic.toObjectName(), keyHash),
+                      topic.toSubscription("reader").listFeeds().get(shard)))
+              .getBytes();
+      if (random.nextInt(8) == 0) {
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+      }
+      return new ObjectName(
+          random.nextInt(8) == 0 ? Arrays.copyOf(bytes, 1 + random.nextInt(bytes.length)) : bytes);
     }
 
     private Object generateRecord(Class<?> type, int shard) {

@@ -16,6 +16,7 @@ import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
+import lockstep.storage.TopicBlock;
 import lockstep.wire.FormatVersion;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
@@ -25,6 +26,7 @@ final class TestShard implements LeaderContext {
 
   private final ShardFixture fixture;
   private final int index;
+  final TestTopicFiles topicFiles;
   private final List<Runnable> heldOutputs = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private StateMachine leaderState;
@@ -48,6 +50,7 @@ final class TestShard implements LeaderContext {
   TestShard(ShardFixture fixture, int index) {
     this.fixture = fixture;
     this.index = index;
+    topicFiles = new TestTopicFiles(fixture, this::takeSealedBlocks);
     follower = fixture.factory.createEmpty(index, fixture.shardCount);
     failOver();
   }
@@ -88,6 +91,7 @@ final class TestShard implements LeaderContext {
       byte[] entry = leader.takeEntry();
       logBytes += entry.length;
       follower.applyEntry(++lastIndex, entry);
+      topicFiles.storeBlocks();
     }
   }
 
@@ -120,6 +124,10 @@ final class TestShard implements LeaderContext {
       assertThat(replica.getStatistics()).isEqualTo(leaderState.getStatistics());
     }
     follower = restored;
+  }
+
+  private List<TopicBlock> takeSealedBlocks() {
+    return leaderState.takeSealedBlocks();
   }
 
   ShardStatistics getStatistics() {
@@ -255,5 +263,10 @@ final class TestShard implements LeaderContext {
   @Override
   public boolean isInputOverdue() {
     return false;
+  }
+
+  @Override
+  public TopicContext getTopicContext() {
+    return topicFiles;
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import lockstep.environment.NodeOptions;
 import lockstep.shard.ShardOptions;
+import lockstep.shard.topic.TopicLayout;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.time.Timeouts;
 
@@ -81,7 +82,8 @@ public record ClusterProfile(
                 takerTimeout,
                 reconnectTimeout,
                 failureTimeout),
-            batchSizes.get(Math.floorMod(scheduler.getSeed(), batchSizes.size()))),
+            batchSizes.get(Math.floorMod(scheduler.getSeed(), batchSizes.size())),
+            drawTopicLayout(scheduler.getSeed())),
         scheduler.drawLogUniform(50 * MICROSECOND, 4 * MILLISECOND),
         scheduler.drawLogUniform(4 << 10, 256 << 10),
         scheduler.drawLogUniform(50 * MICROSECOND, 8 * MILLISECOND),
@@ -110,5 +112,16 @@ public record ClusterProfile(
   /** Returns whether takers have the production timeout, which no server fault may use up. */
   public boolean hasDefaultTakerTimeout() {
     return shardOptions.timeouts().takerTimeout().equals(Timeouts.DEFAULTS.takerTimeout());
+  }
+
+  /** Returns sizes at which a few values fill a block, a segment and a window. */
+  private static TopicLayout drawTopicLayout(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int blockBytes = 64 << random.nextInt(5);
+    return new TopicLayout(
+        /* alignmentBytes= */ 512,
+        blockBytes,
+        blockBytes << random.nextInt(4),
+        1024 << random.nextInt(6));
   }
 }

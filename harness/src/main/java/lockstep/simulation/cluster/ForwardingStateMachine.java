@@ -1,9 +1,11 @@
 package lockstep.simulation.cluster;
 
+import java.util.List;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.storage.TopicBlock;
 
 /** Passes every call to another state machine. A subclass overrides those that it observes. */
 public abstract class ForwardingStateMachine implements StateMachine {
@@ -46,5 +48,15 @@ public abstract class ForwardingStateMachine implements StateMachine {
   @Override
   public int findHighestEpoch() {
     return delegate.findHighestEpoch();
+  }
+
+  @Override
+  public List<TopicBlock> takeSealedBlocks() {
+    return delegate.takeSealedBlocks();
+  }
+
+  @Override
+  public void dropSegment(long segmentId) {
+    delegate.dropSegment(segmentId);
   }
 }

@@ -9,6 +9,7 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ReceiptStatus;
+import lockstep.shard.TopicContext;
 import lockstep.simulation.environment.Scheduler;
 
 /** Traces the outputs of a leader when it computes them, which is before they are released. */
@@ -126,5 +127,10 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   @Override
   public boolean isInputOverdue() {
     return delegate.isInputOverdue();
+  }
+
+  @Override
+  public TopicContext getTopicContext() {
+    return delegate.getTopicContext();
   }
 }

@@ -172,4 +172,9 @@ public final class Scheduler {
   private String formatTime() {
     return "%d.%06d".formatted(time / SECOND, time % SECOND / MICROSECOND);
   }
+
+  /** Returns the time since 1970, on which all processes agree. */
+  public long getWallClockMillis() {
+    return (getTime() + 1_000_000_000 * SECOND) / MILLISECOND;
+  }
 }

@@ -30,6 +30,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public long currentTimeMillis() {
+    return process.readWallClock();
+  }
+
+  @Override
   public long nanoTime() {
     return process.readClock() + getRemainingWorkNanos();
   }

@@ -137,6 +137,10 @@ public final class SimulatedProcess {
     }
   }
 
+  long readWallClock() {
+    return scheduler.getWallClockMillis();
+  }
+
   long readClock() {
     return clockAtLastChange + (long) ((scheduler.getTime() - timeOfLastChange) * clockRate);
   }

@@ -224,6 +224,7 @@ class RebuildCapacityTest {
             limits.diskReserveBytes(),
             limits.heapBytes(),
             limits.maxStateBytes() / 2,
+            limits.maxTopicBytes(),
             limits.maxClientConnections(),
             limits.maxConnectionsPerHost()));
   }

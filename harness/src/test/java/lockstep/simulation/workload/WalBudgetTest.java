@@ -23,7 +23,8 @@ class WalBudgetTest {
     nodes.awaitResult(nodes.connectClient().increment(0, VALUE_BYTES));
     SimulatedServer server = nodes.cluster.getServers().get(0);
     server.startOutage(/* isPowerLoss= */ false);
-    server.setLimits(new ResourceLimits(1 << 20, 256L * maxEntryCount, 64 << 20, 100, 100));
+    server.setLimits(
+        new ResourceLimits(1 << 20, 256L * maxEntryCount, 64 << 20, Long.MAX_VALUE, 100, 100));
     server.endOutage();
     nodes.writeIncrements(1, 2 * maxEntryCount);
 

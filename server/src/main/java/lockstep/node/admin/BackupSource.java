@@ -14,8 +14,11 @@ import java.util.function.Supplier;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.node.core.NodeCore;
+import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoops;
 import lockstep.replica.leader.Leadership;
+import lockstep.replica.topic.ReplicaSegments;
+import lockstep.replica.topic.SegmentStreams;
 import lockstep.shard.StateMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class BackupSource {
       new ConcurrentHashMap<>();
 
   private final Map<Integer, SoftReference<InputStream>> streams = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicaSegments.Pin> pins = new ConcurrentHashMap<>();
   private long readCount;
 
   BackupSource(NodeCore node, ShardLoops shards) {
@@ -79,7 +83,12 @@ final class BackupSource {
 
   private CompletableFuture<?> captureShard(
       int shard, CompletableFuture<StateMachine.Snapshot> pause) {
-    shards.getHost(shard).stepLeader(leader -> leader.captureAndResume(pause));
+    ShardHost host = shards.getHost(shard);
+    host.stepLeader(
+        leader -> {
+          releasePin(pins.put(shard, host.pinBlocks()));
+          leader.captureAndResume(pause);
+        });
     return pause.thenAccept(snapshot -> snapshots.put(shard, new SoftReference<>(snapshot)));
   }
 
@@ -91,8 +100,11 @@ final class BackupSource {
         node,
         () -> {
           StateMachine.Snapshot snapshot = takeCapture(snapshots, shard);
+          ReplicaSegments.Pin pin = pins.get(shard);
           InputStream stream =
-              snapshot != null ? snapshot.openStream() : takeCapture(streams, shard);
+              snapshot != null && pin != null
+                  ? SegmentStreams.openBackupStream(snapshot, pin.reader())
+                  : takeCapture(streams, shard);
           if (stream == null) {
             throw new IOException(
                 "the capture of shard " + shard + " has expired, or the server needed its memory");
@@ -100,9 +112,17 @@ final class BackupSource {
           byte[] data = stream.readNBytes(CHUNK_BYTES);
           if (data.length > 0) {
             streams.put(shard, new SoftReference<>(stream));
+          } else {
+            releasePin(pins.remove(shard));
           }
           return new AdminReply.Chunk(data);
         });
+  }
+
+  private static void releasePin(ReplicaSegments.@Nullable Pin pin) {
+    if (pin != null) {
+      pin.release().run();
+    }
   }
 
   private static <T> @Nullable T takeCapture(Map<Integer, SoftReference<T>> captures, int shard) {
@@ -119,6 +139,7 @@ final class BackupSource {
     pauses.clear();
     snapshots.clear();
     streams.clear();
+    pins.keySet().forEach(shard -> releasePin(pins.remove(shard)));
   }
 
   private void scheduleIdleCheck() {

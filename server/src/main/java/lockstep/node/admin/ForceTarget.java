@@ -20,8 +20,8 @@ import lockstep.raft.Membership;
 import lockstep.raft.RaftLog;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
+import lockstep.replica.recovery.ForcedState;
 import lockstep.replica.recovery.QuarantinedReplica;
-import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.InactiveStorage;
@@ -156,12 +156,13 @@ final class ForceTarget {
   }
 
   /** Returns nothing if {@code source} is the running replica. */
-  private synchronized Optional<StateMachine> loadState(int shard, @Nullable Survivor source)
+  private synchronized Optional<ForcedState> loadState(int shard, @Nullable Survivor source)
       throws IOException {
     StateMachineFactory factory = node.getEnvironment().stateMachineFactory();
     int shardCount = getDescriptor().shardCount();
     if (source == null) {
-      return Optional.of(factory.createEmpty(shard, shardCount));
+      return Optional.of(
+          new ForcedState(factory.createEmpty(shard, shardCount), null, /* isOwnCopy= */ false));
     } else if (!source.isQuarantined()) {
       return Optional.empty();
     }

@@ -93,6 +93,8 @@ final class RecoverySession {
       return restore.beginRestore(begin.descriptor());
     } else if (request instanceof RecoveryRequest.Upload upload) {
       return restore.writeChunk(upload);
+    } else if (request instanceof RecoveryRequest.UploadBlocks upload) {
+      return restore.writeBlocks(upload);
     } else if (request instanceof RecoveryRequest.CheckCapacity check) {
       return restore.checkCapacity(check.heapBytes());
     } else if (cluster == null) {

@@ -1,6 +1,8 @@
 package lockstep.node.admin;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
@@ -11,10 +13,15 @@ import lockstep.node.core.NodeCore;
 import lockstep.replica.wal.SeedSnapshot;
 import lockstep.storage.NodeStorage;
 import lockstep.storage.SnapshotStore;
+import lockstep.storage.TopicBlock;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the first state of a node's replicas, before the cluster of a restore is created. */
 final class RestoreTarget {
+  private interface Upload {
+    AdminReply writeData(ClusterDescriptor planned) throws IOException;
+  }
+
   private final NodeCore node;
   private @Nullable ClusterDescriptor descriptor;
   private SnapshotStore.@Nullable Writer writer;
@@ -55,13 +62,31 @@ final class RestoreTarget {
   }
 
   CompletableFuture<AdminReply> writeChunk(RecoveryRequest.Upload upload) {
+    return runUpload(upload.shard(), planned -> writeChunk(planned, upload));
+  }
+
+  CompletableFuture<AdminReply> writeBlocks(RecoveryRequest.UploadBlocks upload) {
+    return runUpload(upload.shard(), planned -> writeBlocks(planned, upload));
+  }
+
+  private CompletableFuture<AdminReply> runUpload(int shard, Upload upload) {
     ClusterDescriptor planned = descriptor;
     if (planned == null || node.getCluster() != null) {
       return RecoverySession.refuse("no restore is in progress on this connection");
-    } else if (upload.shard() < 0 || upload.shard() >= planned.shardCount()) {
-      return RecoverySession.refuse("the cluster has no shard " + upload.shard());
+    } else if (shard < 0 || shard >= planned.shardCount()) {
+      return RecoverySession.refuse("the cluster has no shard " + shard);
     }
-    return RecoverySession.runInBackground(node, () -> writeChunk(planned, upload));
+    return RecoverySession.runInBackground(node, () -> upload.writeData(planned));
+  }
+
+  private synchronized AdminReply writeBlocks(
+      ClusterDescriptor planned, RecoveryRequest.UploadBlocks upload) throws IOException {
+    List<TopicBlock.Encoded> blocks = new ArrayList<>();
+    for (byte[] bytes : upload.blocks()) {
+      blocks.add(TopicBlock.Encoded.verify(bytes));
+    }
+    node.getStorage().appendRestoredBlocks(planned.clusterId(), upload.shard(), blocks);
+    return new AdminReply.Done();
   }
 
   private synchronized AdminReply writeChunk(
@@ -77,7 +102,8 @@ final class RestoreTarget {
               storage.getSnapshots(),
               currentShard,
               0,
-              Placement.getInitialMembership(planned, currentShard));
+              Placement.getInitialMembership(planned, currentShard),
+              storage.syncRestoredSegments(currentShard));
     } else if (currentShard != upload.shard()) {
       throw new IOException("the upload of shard " + currentShard + " is incomplete");
     }

@@ -81,6 +81,7 @@ public final class ClusterNode {
             route -> getControl().publishRoute(route),
             storage.getWal(),
             storage.getSnapshots(),
+            storage.getSegments(),
             storage.getUnchosenFiles(),
             admission,
             new TransferBudget(environment.controlLoop().nanoTime()),

@@ -5,6 +5,7 @@ import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftReplica;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage.SnapshotChunk;
+import lockstep.replica.topic.ReplicaSegments;
 import lockstep.replica.transfer.SnapshotFetch;
 import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.SnapshotFormat.Header;
@@ -18,6 +19,7 @@ public final class Checkpointer {
 
   private final int shard;
   private final RaftReplica raft;
+  private final ReplicaSegments segments;
   private final ReplicaContext context;
   private final Consumer<Header> onPublished;
 
@@ -30,10 +32,12 @@ public final class Checkpointer {
       int shard,
       RaftReplica raft,
       long snapshotIndex,
+      ReplicaSegments segments,
       ReplicaContext context,
       Consumer<Header> onPublished) {
     this.shard = shard;
     this.raft = raft;
+    this.segments = segments;
     this.snapshotIndex = snapshotIndex;
     this.context = context;
     this.onPublished = onPublished;
@@ -78,7 +82,9 @@ public final class Checkpointer {
   public void startFetching(int sourceNodeId) {
     if (!isPublishing()) {
       capture = null;
-      fetch = new SnapshotFetch(shard, sourceNodeId, raft.getCommitIndex(), context, this::finish);
+      fetch =
+          new SnapshotFetch(
+              shard, sourceNodeId, raft.getCommitIndex(), segments, context, this::finish);
     }
   }
 
@@ -102,9 +108,13 @@ public final class Checkpointer {
     capture = null;
     isWriting = true;
     Header header =
-        new Header(committed.prefix(), raft.getLog().listTermStarts(committed.prefix().index()));
+        new Header(
+            committed.prefix(),
+            raft.getLog().listTermStarts(committed.prefix().index()),
+            committed.snapshot().getManifest());
     context.runInBackground(
         () -> {
+          segments.getFiles().syncManifest(header.manifest());
           SnapshotStore.Writer writer = context.getServices().snapshots().create(shard);
           SnapshotFormat.writeHeader(writer.getOutput(), header);
           committed.snapshot().writeTo(writer.getOutput());

@@ -16,6 +16,7 @@ import lockstep.peer.ShardReachability;
 import lockstep.raft.EntryId;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.StateMachineFactory;
+import lockstep.storage.SegmentStore;
 import lockstep.storage.SnapshotStore;
 import lockstep.storage.UnchosenFiles;
 import lockstep.storage.WriteAheadLog;
@@ -40,6 +41,7 @@ public record NodeServices(
     Consumer<Route> routePublisher,
     WriteAheadLog wal,
     SnapshotStore snapshots,
+    SegmentStore segments,
     UnchosenFiles unchosenFiles,
     WriteAdmission admission,
     TransferBudget transferBudget,

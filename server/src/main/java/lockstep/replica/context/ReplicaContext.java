@@ -73,6 +73,11 @@ public final class ReplicaContext {
     return nowNanos;
   }
 
+  /** Returns the time since 1970, which can jump. */
+  public long currentTimeMillis() {
+    return loop.currentTimeMillis();
+  }
+
   /** Returns how long the current message or task has kept the loop. */
   public long measureInputNanos() {
     return loop.nanoTime() - nowNanos;

@@ -1,9 +1,11 @@
 package lockstep.replica.context;
 
+import java.util.List;
 import lockstep.cluster.Lineage;
 import lockstep.raft.EntryId;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.RaftMessage;
+import lockstep.shard.topic.Feed;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,14 @@ public sealed interface ReplicaMessage {
   @Tag(3)
   record SnapshotChunk(int shard, long transferId, long offset, byte[] data)
       implements ReplicaMessage {}
+
+  /** Asks any replica for blocks of a topic's segment. */
+  @Tag(210)
+  record BlockRequest(int shard, long requestId, Feed.Range range) implements ReplicaMessage {}
+
+  /** A prefix of the range of a {@link BlockRequest}. It is empty if the sender lacks that. */
+  @Tag(211)
+  record BlockReply(int shard, long requestId, List<byte[]> blocks) implements ReplicaMessage {}
 
   /** Asks for a {@link LogReport}, also of a node that has no replica. */
   @Tag(20)

@@ -26,6 +26,7 @@ import lockstep.raft.Membership;
 import lockstep.raft.RaftReplica;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.state.ReplicaState;
+import lockstep.replica.topic.LeaderTopicContext;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
@@ -33,6 +34,7 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.ReceiptStatus;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.StateMachine;
+import lockstep.shard.TopicContext;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.time.TimerQueue;
@@ -62,6 +64,7 @@ public final class Leadership implements LeaderContext {
 
   private final long term;
   private final ReceiptIssuer receipts;
+  private final TopicContext topicContext;
   private final TimerQueue.Timer backupTimer;
 
   /** The result of the backup that holds all inputs until it has paused the other leaders too. */
@@ -88,6 +91,7 @@ public final class Leadership implements LeaderContext {
     receipts =
         new ReceiptIssuer(
             shard, raft.getLog(), term, context.getServices().directory().getDescriptor());
+    topicContext = new LeaderTopicContext(state.getSegments(), this::collectBlocks, context);
     outputs = new OutputQueue(shard, context);
     maintenance = new GroupMaintenance(shard, raft, leader, context, this::changeMembership);
     backupTimer =
@@ -280,6 +284,11 @@ public final class Leadership implements LeaderContext {
     }
   }
 
+  private void collectBlocks() {
+    state.collectBlocks(shardLeader.getEntryBytes() > 0 ? getOpenEntryIndex() : getLastIndex());
+    state.getSegments().handleCommit(getCommitIndex());
+  }
+
   private void changeMembership(Membership membership) {
     checkEntryIsClosed();
     leader.changeMembership(membership);
@@ -382,6 +391,11 @@ public final class Leadership implements LeaderContext {
   @Override
   public MemoryBudget getMemory() {
     return context.getServices().memory();
+  }
+
+  @Override
+  public TopicContext getTopicContext() {
+    return topicContext;
   }
 
   @Override

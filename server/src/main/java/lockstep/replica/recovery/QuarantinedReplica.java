@@ -30,6 +30,8 @@ import lockstep.storage.DamagedStorageException;
 import lockstep.storage.Disk;
 import lockstep.storage.InactiveStorage;
 import lockstep.storage.NodeStorage;
+import lockstep.storage.SegmentFiles;
+import lockstep.storage.SegmentManifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,7 +146,7 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
   }
 
   /** Returns the state after the last entry, committed or not. */
-  public StateMachine loadState(StateMachineFactory factory, int shardCount) throws IOException {
+  public ForcedState loadState(StateMachineFactory factory, int shardCount) throws IOException {
     StateMachine machine = factory.createEmpty(shard, shardCount);
     if (base.index() > 0) {
       try (InputStream input = storage.getSnapshots().open(shard)) {
@@ -159,6 +161,15 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
           base.index() + 1 + offset,
           ReplicaState.decodeEntry(storage.readRecord(positions[offset]), positions[offset]));
     }
-    return machine;
+    SegmentFiles files =
+        storage
+            .getSegments()
+            .openShard(
+                shard,
+                () ->
+                    base.index() == 0
+                        ? SegmentManifest.EMPTY
+                        : SnapshotFormat.readManifest(storage.getSnapshots(), shard));
+    return new ForcedState(machine, files, /* isOwnCopy= */ false);
   }
 }

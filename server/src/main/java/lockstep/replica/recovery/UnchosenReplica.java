@@ -3,13 +3,16 @@ package lockstep.replica.recovery;
 import java.io.IOException;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.replica.context.NodeServices;
+import lockstep.replica.topic.SegmentStreams;
 import lockstep.shard.StateMachine;
 import lockstep.storage.BackupArchive;
+import lockstep.storage.SegmentFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The state, after its last log entry, of a replica that a forced recovery did not choose. */
-public record UnchosenReplica(int shard, long replicaId, long lastIndex, StateMachine machine) {
+public record UnchosenReplica(
+    int shard, long replicaId, long lastIndex, StateMachine machine, SegmentFiles files) {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnchosenReplica.class);
 
   /** Writes a backup in which all other shards are empty, unless the log is empty. Blocks. */
@@ -22,6 +25,7 @@ public record UnchosenReplica(int shard, long replicaId, long lastIndex, StateMa
         shard,
         replicaId,
         shard);
+    SegmentStreams.dropDamagedSegments(shard, machine, files);
     services
         .unchosenFiles()
         .writeReplica(
@@ -40,7 +44,8 @@ public record UnchosenReplica(int shard, long replicaId, long lastIndex, StateMa
       archive.startShard(next);
       StateMachine state =
           next == shard ? machine : services.stateMachineFactory().createEmpty(next, shardCount);
-      state.captureSnapshot().writeTo(archive);
+      SegmentStreams.openBackupStream(state.captureSnapshot(), files::readBlocks)
+          .transferTo(archive);
     }
   }
 }

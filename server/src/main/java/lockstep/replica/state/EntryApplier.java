@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import lockstep.raft.LogEntry;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.storage.TopicBlock;
 
 /**
  * Applies entries to one state machine in order, off the event loop where that is worth a wake-up.
@@ -81,6 +82,11 @@ public final class EntryApplier {
   StateMachine acquireMachine() {
     applyAllBatches();
     return machine;
+  }
+
+  /** Waits for no queued entry. */
+  List<TopicBlock> takeSealedBlocks() {
+    return machine.takeSealedBlocks();
   }
 
   private void applyInBackground() {

@@ -15,6 +15,7 @@ import lockstep.raft.LogEntry;
 import lockstep.raft.RaftLog;
 import lockstep.replica.context.NodeServices;
 import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.topic.ReplicaSegments;
 import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.WalRecord;
 import lockstep.shard.ShardStatistics;
@@ -48,6 +49,7 @@ public final class ReplicaState {
   private final RaftLog log;
   private final ReplicaContext context;
   private final Runnable onLoaded;
+  private final ReplicaSegments segments;
 
   private @Nullable EntryApplier applier;
   private long appliedIndex;
@@ -62,6 +64,7 @@ public final class ReplicaState {
     this.log = log;
     this.context = context;
     this.onLoaded = onLoaded;
+    segments = new ReplicaSegments(shard, context);
   }
 
   public boolean isLoaded() {
@@ -123,8 +126,23 @@ public final class ReplicaState {
     return bytes;
   }
 
+  public ReplicaSegments getSegments() {
+    return segments;
+  }
+
+  /**
+   * Passes the new blocks of topics to {@link #getSegments}. No entry after {@code index} is
+   * applied.
+   */
+  public void collectBlocks(long index) {
+    if (applier != null) {
+      segments.addBlocks(applier.takeSealedBlocks(), index);
+    }
+  }
+
   /** Drops the state, and the result of any load in progress. */
   public void discard() {
+    segments.dropUncommittedBlocks();
     applier = null;
     generation++;
     requiredHeapBytes = 0;
@@ -243,10 +261,11 @@ public final class ReplicaState {
         return Optional.of(new Loaded(null, 0));
       } else {
         try (InputStream input = services.snapshots().open(shard)) {
-          long foundIndex = SnapshotFormat.readHeader(input).prefix().index();
-          if (foundIndex != snapshotIndex) {
+          SnapshotFormat.Header header = SnapshotFormat.readHeader(input);
+          if (header.prefix().index() != snapshotIndex) {
             return Optional.empty();
           }
+          segments.handleLoaded(header.manifest());
           loaded =
               services.stateMachineFactory().restore(shard, shardCount, limit.limitStream(input));
           // Verifies the end of the file now, and not only when a peer depends on this copy.
@@ -265,6 +284,7 @@ public final class ReplicaState {
                 ? readEntry(services.wal(), positions[offset])
                 : cachedEntries.get(offset - positions.length);
         EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, entry);
+        segments.writeReplayedBlocks(loaded.takeSealedBlocks());
         unmeasuredBytes += entry.getSizeBytes();
         if (unmeasuredBytes > StateSizeEstimate.LOG_BYTES_PER_ESTIMATE) {
           unmeasuredBytes = 0;

@@ -1,6 +1,8 @@
 package lockstep.replica.state;
 
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.topic.TopicUsage;
+import org.jspecify.annotations.Nullable;
 
 /** The size of a replica's state, which is recomputed only periodically. */
 public final class StateSizeEstimate {
@@ -15,6 +17,7 @@ public final class StateSizeEstimate {
 
   private long stateBytes;
   private long heapBytes;
+  private @Nullable TopicUsage topics;
   private long peakHeapBytes;
   private long peakHeapBytesSinceCapture;
   private long logBytesAtEstimate;
@@ -22,6 +25,11 @@ public final class StateSizeEstimate {
 
   public long getStateBytes() {
     return stateBytes;
+  }
+
+  /** Returns null if no state is loaded. */
+  public @Nullable TopicUsage getTopics() {
+    return topics;
   }
 
   /** Returns 0 only if no state is loaded. */
@@ -47,6 +55,7 @@ public final class StateSizeEstimate {
       logBytesAtEstimate = logBytes;
     }
     ShardStatistics statistics = state.getStatistics();
+    topics = statistics == null ? null : statistics.topics();
     stateBytes = statistics == null ? 0 : statistics.stateBytes();
     heapBytes = statistics == null ? 0 : Math.max(1, statistics.estimateHeapBytes());
 

@@ -1,14 +1,19 @@
 package lockstep.replica.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage.SnapshotChunk;
 import lockstep.replica.context.ReplicaMessage.SnapshotRequest;
+import lockstep.replica.topic.ReplicaSegments;
 import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.SnapshotFormat.Header;
 import lockstep.storage.SnapshotStore;
@@ -16,14 +21,15 @@ import lockstep.time.TimerQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies another node's published snapshot and publishes it here. A snapshot holds only committed
- * state, so the copy needs no term. Each request reports what has been written, which lets the
- * sender stream more.
+ * Copies another node's published snapshot with the segments of its topics, and publishes it here.
+ * A snapshot holds only committed state, so the copy needs no term. Each request reports what has
+ * been written, which lets the sender stream more.
  */
 public final class SnapshotFetch {
   private final int shard;
   private final int sourceNodeId;
   private final long commitIndex;
+  private final ReplicaSegments segments;
   private final ReplicaContext context;
   private final Consumer<@Nullable Header> onFinished;
   private final long transferId;
@@ -33,6 +39,10 @@ public final class SnapshotFetch {
 
   private SnapshotStore.@Nullable Writer writer;
   private @Nullable Header header;
+
+  /** The chunks so far, until they hold the whole header. */
+  private byte[] headerBytes = new byte[0];
+
   private List<byte[]> unwrittenChunks = new ArrayList<>();
   private long offset;
 
@@ -50,11 +60,13 @@ public final class SnapshotFetch {
       int shard,
       int sourceNodeId,
       long commitIndex,
+      ReplicaSegments segments,
       ReplicaContext context,
       Consumer<@Nullable Header> onFinished) {
     this.shard = shard;
     this.sourceNodeId = sourceNodeId;
     this.commitIndex = commitIndex;
+    this.segments = segments;
     this.context = context;
     this.onFinished = onFinished;
     transferId = context.nextRandom(Long.MAX_VALUE);
@@ -69,7 +81,7 @@ public final class SnapshotFetch {
     if (header == null) {
       header = parseHeader(chunk.data());
     }
-    if (header.prefix().index() <= commitIndex) {
+    if (header != null && header.prefix().index() <= commitIndex) {
       abort();
       return;
     }
@@ -103,12 +115,21 @@ public final class SnapshotFetch {
         () -> {
           isWriting = false;
           if (isFinishing) {
-            context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(header));
+            segments.fetchSegments(
+                requireNonNull(header).manifest(), sourceNodeId, this::publishOrAbort);
           } else {
             requestChunks(endOffset);
             writeChunks();
           }
         });
+  }
+
+  private void publishOrAbort(boolean hasSegments) {
+    if (hasSegments) {
+      context.runInBackground(() -> getWriter().publish(), () -> onFinished.accept(header));
+    } else {
+      abort();
+    }
   }
 
   private void requestChunks(long writtenOffset) {
@@ -137,9 +158,13 @@ public final class SnapshotFetch {
         () -> onFinished.accept(null));
   }
 
-  private static Header parseHeader(byte[] firstChunk) {
+  private @Nullable Header parseHeader(byte[] chunk) {
+    headerBytes =
+        ByteBuffer.allocate(headerBytes.length + chunk.length).put(headerBytes).put(chunk).array();
     try {
-      return SnapshotFormat.readHeader(new ByteArrayInputStream(firstChunk));
+      return SnapshotFormat.readHeader(new ByteArrayInputStream(headerBytes));
+    } catch (EOFException incomplete) {
+      return null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

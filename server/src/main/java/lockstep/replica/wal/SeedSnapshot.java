@@ -6,6 +6,7 @@ import lockstep.cluster.Route;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Membership;
 import lockstep.shard.link.Epochs;
+import lockstep.storage.SegmentManifest;
 import lockstep.storage.SnapshotStore;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +17,21 @@ import org.jspecify.annotations.Nullable;
 public final class SeedSnapshot {
   private SeedSnapshot() {}
 
-  /** Starts the seed of {@code epoch}. The caller writes the shard's state and publishes it. */
+  /**
+   * Starts the seed of {@code epoch}. The caller writes the shard's state and publishes it, once
+   * the files of {@code manifest} are durable.
+   */
   public static SnapshotStore.Writer createWriter(
-      SnapshotStore snapshots, int shard, int epoch, Membership membership) throws IOException {
+      SnapshotStore snapshots,
+      int shard,
+      int epoch,
+      Membership membership,
+      SegmentManifest manifest)
+      throws IOException {
     SnapshotStore.Writer writer = snapshots.create(shard);
     SnapshotFormat.writeHeader(
-        writer.getOutput(), new SnapshotFormat.Header(createPrefix(epoch, membership), List.of()));
+        writer.getOutput(),
+        new SnapshotFormat.Header(createPrefix(epoch, membership), List.of(), manifest));
     return writer;
   }
 

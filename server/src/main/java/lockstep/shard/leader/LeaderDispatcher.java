@@ -32,6 +32,7 @@ import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.SessionExpiry;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.topic.TopicLeader;
 import lockstep.shard.leader.transaction.coordinator.CallRunner;
 import lockstep.shard.leader.transaction.coordinator.CoordinatorLeader;
 import lockstep.shard.leader.transaction.coordinator.RemoteObjects;
@@ -64,6 +65,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final DelayTimer delayTimer;
   private final ChannelChanges channelChanges;
   private final ProbeResponder probeResponder;
+  private final TopicLeader topics;
   private final BundleManager bundles;
   private final ReadResponder reads;
   private final ExpiryTimer expiryTimer;
@@ -110,6 +112,7 @@ public final class LeaderDispatcher implements ShardLeader {
     delayTimer = new DelayTimer(term, state.channels, options);
     channelChanges = new ChannelChanges(term, state.channels, state.claims, state.heldPuts);
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
+    topics = new TopicLeader(term, state.topics, state.channels, options.topicLayout());
     ChannelOperations channelOperations =
         new ChannelOperations(
             term,
@@ -119,7 +122,8 @@ public final class LeaderDispatcher implements ShardLeader {
             grantedKeys,
             delayTimer,
             channelChanges,
-            probeResponder);
+            probeResponder,
+            topics);
     bundles = new BundleManager(term, state.bundles, evaluator);
     reads =
         new ReadResponder(
@@ -317,6 +321,7 @@ public final class LeaderDispatcher implements ShardLeader {
     expiry.handleTick();
     delayTimer.handleTick();
     expiryTimer.handleTick();
+    topics.handleTick();
     gateway.handleTick();
     admission.handleTick();
     watches.handleTick();
@@ -361,6 +366,7 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public byte[] takeEntry() {
     delayTimer.recordArrivals();
+    topics.stampValues();
     return term.takeEntry();
   }
 

@@ -220,7 +220,8 @@ public final class LegacyState {
         all.stream().mapToLong(any -> any.parkedWrites.size()).sum(),
         claims.copyClaims().size(),
         0,
-        shared.bundleCount());
+        shared.bundleCount(),
+        shared.topics());
   }
 
   /** Writes format 3, with empty sections for what this package omits. */

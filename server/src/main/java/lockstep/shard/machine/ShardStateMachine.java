@@ -1,5 +1,6 @@
 package lockstep.shard.machine;
 
+import java.io.InputStream;
 import java.util.List;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
@@ -11,9 +12,12 @@ import lockstep.shard.StateMachine;
 import lockstep.shard.leader.LeaderDispatcher;
 import lockstep.shard.legacy.LegacyState;
 import lockstep.shard.link.Link;
+import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.TopicBlock;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +62,29 @@ final class ShardStateMachine implements StateMachine {
 
   @Override
   public Snapshot captureSnapshot() {
-    return (legacy == null ? state.captureSnapshot() : legacy.captureSnapshot())::openStream;
+    SnapshotWriter writer = legacy == null ? state.captureSnapshot() : legacy.captureSnapshot();
+    SegmentManifest manifest = state.topics.createManifest();
+    return new Snapshot() {
+      @Override
+      public InputStream openStream() {
+        return writer.openStream();
+      }
+
+      @Override
+      public SegmentManifest getManifest() {
+        return manifest;
+      }
+    };
+  }
+
+  @Override
+  public List<TopicBlock> takeSealedBlocks() {
+    return state.topics.takeSealedBlocks();
+  }
+
+  @Override
+  public void dropSegment(long segmentId) {
+    state.topics.dropSegment(segmentId);
   }
 
   @Override
@@ -116,6 +142,7 @@ final class ShardStateMachine implements StateMachine {
             + state.watches.getByteCount()
             + state.sessions.countBytes()
             + state.channels.countBytes()
+            + state.topics.estimateHeapBytes()
             + state.heldPuts.getByteCount()
             + links.stream().mapToLong(Link::getOutboxBytes).sum();
     return new ShardStatistics(
@@ -132,6 +159,7 @@ final class ShardStateMachine implements StateMachine {
             + state.coordinator.getWithheldResults().size()
             + state.sessions.countDeferredRequests(),
         links.stream().mapToLong(Link::getOutboxSize).sum(),
-        state.bundles.getIds().size());
+        state.bundles.getIds().size(),
+        state.topics.measureUsage());
   }
 }

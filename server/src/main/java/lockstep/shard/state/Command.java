@@ -18,11 +18,13 @@ import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
+import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.transaction.Execution;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One deterministic change to a {@link ShardState}. A log entry is a series of encoded commands.
@@ -404,6 +406,29 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       StateRecovery.restartLinks(state, epoch);
+    }
+  }
+
+  /** Changes a topic. */
+  @Tag(210)
+  record ChangeTopic(TopicCommand change) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      change.applyTo(state.topics);
+    }
+  }
+
+  /** Completes a request on a topic, which may change it. */
+  @Tag(211)
+  record CompleteTopicRequest(
+      long sessionId, long sequence, Result result, @Nullable TopicCommand change)
+      implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      if (change != null) {
+        change.applyTo(state.topics);
+      }
+      state.sessions.completeRequest(state.sessions.getSession(sessionId), sequence, result);
     }
   }
 }

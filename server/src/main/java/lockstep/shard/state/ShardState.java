@@ -5,6 +5,7 @@ import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
 import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.channel.FeedChannels;
 import lockstep.shard.link.LinkTable;
 import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
@@ -14,6 +15,7 @@ import lockstep.shard.object.WatchTable;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.shard.topic.TopicTable;
 import lockstep.shard.transaction.ClaimTable;
 import lockstep.shard.transaction.Coordinator;
 import lockstep.shard.transaction.EffectApplier;
@@ -43,10 +45,12 @@ public final class ShardState {
   public final MovedKeys movedKeys;
   public final AdoptedKeys adoptedKeys;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
+  public final TopicTable topics = new TopicTable(new FeedChannels(channels, channelRequests));
 
   public ShardState(int shard, int shardCount) {
     this.shard = shard;
     this.shardCount = shardCount;
+    channels.setPutTargets(topics);
     links = new LinkTable(shardCount);
     claims = new ClaimTable(shard, sessions, channels, heldPuts);
     movedKeys = new MovedKeys(shard, shardCount, objects, bundles, watches, claims, links);
@@ -82,6 +86,7 @@ public final class ShardState {
     channels.expiries.capture(snapshot);
     movedKeys.capture(snapshot);
     adoptedKeys.capture(snapshot);
+    topics.capture(snapshot);
 
     return snapshot;
   }
@@ -102,5 +107,6 @@ public final class ShardState {
     channels.expiries.restore(snapshot);
     movedKeys.restore(snapshot);
     adoptedKeys.restore(snapshot);
+    topics.restore(snapshot);
   }
 }

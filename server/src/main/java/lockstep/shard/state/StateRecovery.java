@@ -35,6 +35,7 @@ public final class StateRecovery {
     long base = Epochs.getBase(epoch);
     state.sessions.advanceIds(base);
     state.channels.advanceIds(base);
+    state.topics.advanceSegmentIds(base);
     state.watches.advanceVersions(base);
     state.links.setOwnEpoch(epoch);
     for (int shard = 0; shard < state.shardCount; shard++) {

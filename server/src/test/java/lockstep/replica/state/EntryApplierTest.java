@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import lockstep.raft.LogEntry;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.shard.topic.TopicUsage;
 import org.junit.jupiter.api.Test;
 
 class EntryApplierTest {
@@ -43,7 +44,7 @@ class EntryApplierTest {
   }
 
   private static ShardStatistics createStatistics(int objectCount) {
-    return new ShardStatistics(objectCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new ShardStatistics(objectCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
   }
 
   @Test

@@ -25,6 +25,8 @@ import lockstep.replica.wal.WalRecord;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
+import lockstep.shard.topic.TopicUsage;
+import lockstep.storage.SegmentStore;
 import lockstep.storage.WriteAheadLog;
 import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
@@ -49,8 +51,10 @@ class ReplicaStateTest {
         (proxy, method, arguments) -> {
           if (method.getName().equals("applyEntry")) {
             stateBytes[0] = arguments[0].equals(1L) ? peakBytes : 0;
+          } else if (method.getName().equals("takeSealedBlocks")) {
+            return List.of();
           }
-          return new ShardStatistics(0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0);
+          return new ShardStatistics(0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
         });
   }
 
@@ -117,6 +121,7 @@ class ReplicaStateTest {
             null,
             wal,
             null,
+            new SegmentStore(null, 1),
             null,
             null,
             null,

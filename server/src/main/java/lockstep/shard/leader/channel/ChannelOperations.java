@@ -17,9 +17,11 @@ import lockstep.shard.leader.session.RequestSizes;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.topic.TopicLeader;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the operations of clients on channels, each once no transaction of another shard can change
@@ -34,6 +36,7 @@ public final class ChannelOperations implements ChannelListener {
   private final DelayTimer delayTimer;
   private final ChannelChanges channelChanges;
   private final ProbeResponder probeResponder;
+  private final TopicLeader topics;
 
   public ChannelOperations(
       Term term,
@@ -43,7 +46,9 @@ public final class ChannelOperations implements ChannelListener {
       GrantedKeys grantedKeys,
       DelayTimer delayTimer,
       ChannelChanges channelChanges,
-      ProbeResponder probeResponder) {
+      ProbeResponder probeResponder,
+      TopicLeader topics) {
+    this.topics = topics;
     this.term = term;
     this.channelTable = channelTable;
     this.claimTable = claimTable;
@@ -119,11 +124,14 @@ public final class ChannelOperations implements ChannelListener {
       gateway.deferRequest(session, sequence, grantedKeys.addWaiter(settlement.delivery(), retry));
       return;
     }
-    RunningRequest waiter =
-        channelChanges.canDefer(operation)
-            ? channelChanges.deferOperation(
-                session.getId(), operation, createRetry(session, sequence, operation))
-            : null;
+    RunningRequest waiter = null;
+    if (TopicLeader.isTopicOperation(operation)) {
+      waiter = deferTopicOperation(session, sequence, operation);
+    } else if (channelChanges.canDefer(operation)) {
+      waiter =
+          channelChanges.deferOperation(
+              session.getId(), operation, createRetry(session, sequence, operation));
+    }
     if (waiter == null) {
       applyOperation(session.getId(), sequence, operation);
     } else {
@@ -131,6 +139,20 @@ public final class ChannelOperations implements ChannelListener {
       session.countRunningRequest(
           sequence, RequestSizes.estimateBytes(operation), term.context.nanoTime());
     }
+  }
+
+  /** A seek waits for the claims on its deliveries, and a poll for values that are in a file. */
+  private @Nullable RunningRequest deferTopicOperation(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.Poll) {
+      return topics.deferPoll(operation.channel(), createRetry(session, sequence, operation));
+    }
+    return TopicLeader.deletesWindow(operation)
+        ? channelChanges.deferOperation(
+            session.getId(),
+            new Operation.DeleteChannel(operation.channel()),
+            createRetry(session, sequence, operation))
+        : null;
   }
 
   private Runnable createRetry(
@@ -155,6 +177,10 @@ public final class ChannelOperations implements ChannelListener {
       delayTimer.recordArrivals();
     } else if (operation instanceof Operation.Poll) {
       probeResponder.recordPoll(operation.channel());
+    }
+    if (TopicLeader.isTopicOperation(operation)
+        && topics.tryRunOperation(sessionId, sequence, operation)) {
+      return;
     }
     term.appendCommand(new Command.UseChannel(sessionId, sequence, removeGrowth(operation)));
   }
@@ -201,5 +227,6 @@ public final class ChannelOperations implements ChannelListener {
   @Override
   public void onSettled(Channel channel) {
     probeResponder.answerWaitingProbes(channel);
+    topics.handleSettled(channel);
   }
 }

@@ -3,10 +3,13 @@ package lockstep.shard.leader.transaction.coordinator;
 import java.util.Map;
 import lockstep.evaluation.Evaluation;
 import lockstep.memory.ResourcePressure;
+import lockstep.memory.TopicPressure;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.protocol.TopicName;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.expiry.ExpiryTable;
 import lockstep.shard.leader.term.Failures;
@@ -26,8 +29,10 @@ final class GrowthCheck {
       Term term, Evaluation.Completed completed, TransactionView view) {
     Map<Integer, ResourcePressure> pressures = term.context.getResourcePressures();
     Result.Failed resultRefusal = term.memory.findResultRefusal(completed.result().length);
-    if (pressures.isEmpty() || resultRefusal != null) {
-      return resultRefusal;
+    Result.Failed refusal =
+        resultRefusal != null ? resultRefusal : findTopicRefusal(term, completed, view);
+    if (pressures.isEmpty() || refusal != null) {
+      return refusal;
     }
     long growthBytes = 0;
     // How much less than the estimate of the heap this counts, so that workers can drain a backlog.
@@ -81,6 +86,22 @@ final class GrowthCheck {
                 || (growthBytes == 0 && cause.resource() == ResourcePressure.Resource.DISK))
         ? Failures.createPressureFailure(cause, causeShard)
         : null;
+  }
+
+  private static Result.@Nullable Failed findTopicRefusal(
+      Term term, Evaluation.Completed completed, TransactionView view) {
+    for (int index = 0; index < completed.puts().size(); index++) {
+      ObjectName name = completed.puts().get(index).channel();
+      TopicPressure pressure =
+          name.isTopicName()
+              ? term.context.getTopicContext().findPressure(view.getChannelOwner(name))
+              : null;
+      if (pressure != null && pressure.isFull()) {
+        return new Result.Failed(
+            FailureKind.LIMIT_EXCEEDED, pressure.describeRefusal(TopicName.describe(name)));
+      }
+    }
+    return null;
   }
 
   /** The coordinator cannot tell whether an object of another shard already has a TTL. */

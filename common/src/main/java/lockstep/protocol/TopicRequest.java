@@ -1,0 +1,64 @@
+package lockstep.protocol;
+
+import static java.util.Objects.requireNonNullElse;
+
+import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link Operation.UseTopic} asks of one {@link TopicName}. A client sends it to each
+ * partition, and can repeat it after a failure. The result is {@link Result.Done} unless stated.
+ */
+public sealed interface TopicRequest {
+  /** The start of a subscription that gets every retained value. */
+  long EARLIEST = 0;
+
+  /** The start of a subscription that gets only later values. */
+  long LATEST = Long.MAX_VALUE;
+
+  /**
+   * Creates a descriptor unless it exists. A null setting accepts the existing one, or takes the
+   * default. Result: {@link Result.TopicOpened}, or {@code FUNCTION_REJECTED} if a setting differs.
+   */
+  @Tag(0)
+  record Open(
+      @Nullable Integer partitionCount, @Nullable Long retentionMillis, @Nullable Long maxBytes)
+      implements TopicRequest {
+    public static final Open DEFAULTS = new Open(null, null, null);
+
+    public Open {
+      var unused =
+          new TopicSettings(
+              requireNonNullElse(partitionCount, 1),
+              requireNonNullElse(retentionMillis, 0L),
+              requireNonNullElse(maxBytes, 1L));
+    }
+
+    /** Returns {@code base} with the settings that this request states. */
+    public TopicSettings overrideSettings(TopicSettings base) {
+      return new TopicSettings(
+          requireNonNullElse(partitionCount, base.partitionCount()),
+          requireNonNullElse(retentionMillis, base.retentionMillis()),
+          requireNonNullElse(maxBytes, base.maxBytes()));
+    }
+  }
+
+  /** Creates a partition unless it exists. */
+  @Tag(1)
+  record CreatePartition(TopicSettings settings) implements TopicRequest {}
+
+  /** Creates a feed unless it exists. It starts as after {@link Seek}. */
+  @Tag(2)
+  record Subscribe(long startMillis) implements TopicRequest {}
+
+  /**
+   * Revokes the deliveries of a feed, and continues with the first value that was put at or after
+   * {@code startMillis} since 1970. Its takers are told that its channel was deleted.
+   */
+  @Tag(3)
+  record Seek(long startMillis) implements TopicRequest {}
+
+  /** Removes a descriptor, a partition with its values and feeds, or a feed, if it exists. */
+  @Tag(4)
+  record Delete() implements TopicRequest {}
+}

@@ -1,0 +1,42 @@
+package lockstep.replica.recovery;
+
+import java.io.IOException;
+import lockstep.raft.Membership;
+import lockstep.replica.context.NodeServices;
+import lockstep.replica.topic.SegmentStreams;
+import lockstep.replica.wal.SeedSnapshot;
+import lockstep.shard.StateMachine;
+import lockstep.storage.SegmentFiles;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.SnapshotStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state from which a forced recovery continues a shard.
+ *
+ * @param files the segments of its topics, or null if it has none
+ * @param isOwnCopy whether those are the files of the node's replica, and not of a quarantine
+ */
+public record ForcedState(StateMachine machine, @Nullable SegmentFiles files, boolean isOwnCopy) {
+  /** Publishes the first snapshot of {@code epoch}, after the segments that it lists. Blocks. */
+  public void publishSeed(int shard, int epoch, Membership membership, NodeServices services)
+      throws IOException {
+    SegmentFiles ownFiles =
+        files != null && isOwnCopy
+            ? files
+            : services.segments().openShard(shard, () -> SegmentManifest.EMPTY);
+    if (files != null && !isOwnCopy) {
+      SegmentStreams.copySegments(files, ownFiles);
+    }
+    ownFiles.queueBlocks(machine.takeSealedBlocks());
+    SegmentStreams.dropDamagedSegments(shard, machine, ownFiles);
+    machine.startEpoch(epoch);
+    StateMachine.Snapshot snapshot = machine.captureSnapshot();
+    ownFiles.syncManifest(snapshot.getManifest());
+    SnapshotStore.Writer writer =
+        SeedSnapshot.createWriter(
+            services.snapshots(), shard, epoch, membership, snapshot.getManifest());
+    snapshot.writeTo(writer.getOutput());
+    writer.publish();
+  }
+}

@@ -1,0 +1,33 @@
+package lockstep.replica.topic;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lockstep.memory.TopicPressure;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.shard.TopicContext;
+import lockstep.shard.topic.Feed;
+import lockstep.storage.TopicBlock;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the leader of topics its clock, its files and the disk budgets. */
+public record LeaderTopicContext(
+    ReplicaSegments segments, Runnable blockCollector, ReplicaContext context)
+    implements TopicContext {
+  @Override
+  public long currentTimeMillis() {
+    return context.currentTimeMillis();
+  }
+
+  @Override
+  public void readBlocks(Feed.Range range, Consumer<List<TopicBlock>> onRead) {
+    blockCollector.run();
+    segments.readBlocks(range, onRead);
+  }
+
+  @Override
+  public @Nullable TopicPressure findPressure(int shard) {
+    Map<Integer, TopicPressure> pressures = context.getServices().admission().getTopicPressures();
+    return pressures.isEmpty() ? null : pressures.get(shard);
+  }
+}

@@ -1,0 +1,135 @@
+package lockstep.replica.topic;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import lockstep.shard.StateMachine;
+import lockstep.storage.DamagedStorageException;
+import lockstep.storage.SegmentFiles;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.TopicBlock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and checks all segments of a state. Its methods block. */
+public final class SegmentStreams {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStreams.class);
+
+  /** Reads a prefix of a range. */
+  public interface RangeReader {
+    List<TopicBlock.Encoded> readBlocks(long segmentId, int position, int endPosition)
+        throws IOException;
+  }
+
+  private SegmentStreams() {}
+
+  /** Returns the form of a shard in a backup: its state, and then the blocks of its segments. */
+  public static InputStream openBackupStream(StateMachine.Snapshot snapshot, RangeReader reader) {
+    return new SequenceInputStream(
+        snapshot.openStream(), new BlockInputStream(snapshot.getManifest(), reader));
+  }
+
+  /** Appends the blocks of {@code source} to {@code target}, up to any damage in each segment. */
+  public static void copySegments(SegmentFiles source, SegmentFiles target) throws IOException {
+    for (SegmentManifest.Extent extent : source.listExtents()) {
+      visitIntactBlocks(extent, source, target::appendBlocks);
+    }
+  }
+
+  /**
+   * Deletes the segments that {@code files} lack or have damaged from {@code machine}, which is the
+   * last copy of its history. The subscriptions that need them become lagged.
+   */
+  public static void dropDamagedSegments(int shard, StateMachine machine, SegmentFiles files)
+      throws IOException {
+    for (SegmentManifest.Extent extent : machine.captureSnapshot().getManifest().extents()) {
+      if (!visitIntactBlocks(extent, files, blocks -> {})) {
+        LOGGER.error(
+            "shard {}: dropping segment {} of a topic and the earlier ones of its partition, because it is damaged",
+            shard,
+            extent.segmentId());
+        machine.dropSegment(extent.segmentId());
+      }
+    }
+  }
+
+  /** Returns whether all of {@code extent} is intact. */
+  private static boolean visitIntactBlocks(
+      SegmentManifest.Extent extent, SegmentFiles files, BlockFetch.Writer visitor)
+      throws IOException {
+    for (int position = 0; position < extent.byteCount(); ) {
+      List<TopicBlock.Encoded> blocks;
+      try {
+        blocks = readNextBlocks(extent, position, files::readBlocks);
+      } catch (DamagedStorageException damage) {
+        return false;
+      }
+      if (blocks.isEmpty()) {
+        return false;
+      }
+      visitor.writeBlocks(blocks);
+      position = blocks.get(blocks.size() - 1).getEndPosition();
+    }
+    return true;
+  }
+
+  private static List<TopicBlock.Encoded> readNextBlocks(
+      SegmentManifest.Extent extent, int position, RangeReader reader) throws IOException {
+    return reader.readBlocks(
+        extent.segmentId(),
+        position,
+        Math.min(extent.byteCount(), position + BlockFetch.REPLY_BYTES));
+  }
+
+  private static final class BlockInputStream extends InputStream {
+    private final ArrayDeque<SegmentManifest.Extent> extents;
+    private final RangeReader reader;
+    private final ArrayDeque<TopicBlock.Encoded> blocks = new ArrayDeque<>();
+    private ByteBuffer block = ByteBuffer.allocate(0);
+    private int position;
+
+    BlockInputStream(SegmentManifest manifest, RangeReader reader) {
+      extents = new ArrayDeque<>(manifest.extents());
+      this.reader = reader;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fillBlock() ? block.get() & 0xFF : -1;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      if (!fillBlock()) {
+        return -1;
+      }
+      int count = Math.min(length, block.remaining());
+      block.get(target, offset, count);
+      return count;
+    }
+
+    /** Returns false at the end of the last segment. */
+    private boolean fillBlock() throws IOException {
+      if (!block.hasRemaining() && blocks.isEmpty() && !extents.isEmpty()) {
+        SegmentManifest.Extent extent = extents.element();
+        blocks.addAll(readNextBlocks(extent, position, reader));
+        if (blocks.isEmpty()) {
+          throw new IOException(
+              "segment " + extent.segmentId() + " of a topic is damaged, or its replica has moved");
+        }
+        position = blocks.getLast().getEndPosition();
+        if (position == extent.byteCount()) {
+          extents.remove();
+          position = 0;
+        }
+      }
+      if (!block.hasRemaining() && !blocks.isEmpty()) {
+        block = ByteBuffer.wrap(blocks.remove().bytes());
+      }
+      return block.hasRemaining();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package lockstep.shard;
+
+import java.util.List;
+import java.util.function.Consumer;
+import lockstep.memory.TopicPressure;
+import lockstep.shard.topic.Feed;
+import lockstep.storage.TopicBlock;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader of topics needs from its node. */
+public interface TopicContext {
+  /** Returns the time since 1970. It decides retention and seeks, and no safety property. */
+  long currentTimeMillis();
+
+  /**
+   * Reads {@code range} once its blocks have committed, and calls {@code onRead} on the loop,
+   * outside any input. That gets a prefix of the blocks, which is empty while the first awaits its
+   * repair.
+   */
+  void readBlocks(Feed.Range range, Consumer<List<TopicBlock>> onRead);
+
+  /** Returns how close a node with a replica of {@code shard} is to its budget, or null if far. */
+  @Nullable TopicPressure findPressure(int shard);
+}

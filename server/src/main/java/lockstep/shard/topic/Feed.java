@@ -1,0 +1,334 @@
+package lockstep.shard.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import lockstep.invariant.Invariants;
+import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicRequest;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.channel.FeedChannels;
+import lockstep.storage.TopicBlock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of one subscription in one partition. The values before it are acknowledged, or are
+ * in its <i>window</i>: an ordinary channel, which does all the rest. The window is filled only
+ * while it has a taker, and only up to {@link TopicLayout#windowBytes}.
+ */
+public final class Feed {
+  /** The heap that a value takes in a channel, besides its bytes. */
+  private static final int VALUE_OVERHEAD_BYTES = 128;
+
+  /** A window whose values are all held grows to this multiple of its size. */
+  private static final int HELD_WINDOW_MULTIPLE = 4;
+
+  private static final int MARKS_PER_SEGMENT = 8;
+
+  /** The values from id {@code firstId} on have offsets from {@code firstOffset} on. */
+  record Mark(long firstId, long firstOffset) {}
+
+  record Image(
+      ObjectName name,
+      long nextOffset,
+      int position,
+      long nextMillis,
+      long seekMillis,
+      long droppedCount,
+      List<Mark> marks,
+      long unmarkedBytes) {}
+
+  /** The blocks of a segment that start from {@code position} and before {@code endPosition}. */
+  public record Range(long segmentId, int position, int endPosition) {}
+
+  final ObjectName name;
+  private final PartitionLog log;
+  private final TopicLayout layout;
+  private final FeedChannels channels;
+
+  /** Null while the feed is lagged: values that it needed have been deleted. */
+  private @Nullable Channel window;
+
+  /** The first value that has not entered the window. */
+  private long nextOffset;
+
+  /** Unless that value is in the tail, the position of its block or an earlier one in its file. */
+  private int position;
+
+  /** Unless that value is in the tail, about the time at which it was put. */
+  private long nextMillis;
+
+  /** The values before the first one from this time on are skipped. It is 0 once that is found. */
+  private long seekMillis;
+
+  /** The unacknowledged values that were dropped with the window of a lagged feed. */
+  private long droppedCount;
+
+  /** They bound the offset of the oldest unacknowledged value from below. */
+  private final List<Mark> marks = new ArrayList<>();
+
+  private long unmarkedBytes;
+
+  Feed(ObjectName name, PartitionLog log, TopicLayout layout, FeedChannels channels) {
+    this.name = name;
+    this.log = log;
+    this.layout = layout;
+    this.channels = channels;
+  }
+
+  public ObjectName getName() {
+    return name;
+  }
+
+  /** Returns null while the feed is lagged. Each seek makes a new channel. */
+  public @Nullable Channel getWindow() {
+    return window;
+  }
+
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns the count of the values that a lagged feed has missed. */
+  public long countMissedValues() {
+    return window != null ? 0 : droppedCount + log.getStartOffset() - nextOffset;
+  }
+
+  /** Returns the count of the retained values that have not entered the window. */
+  public long countUnfedValues() {
+    return log.getEndOffset() - Math.max(nextOffset, log.getStartOffset());
+  }
+
+  /** Returns about the size of the retained values from the oldest unacknowledged one on. */
+  public long estimateLagBytes() {
+    boolean hasValues = window != null && window.countAllValues() > 0;
+    return log.countBytesFrom(hasValues ? marks.get(0).firstOffset() : nextOffset);
+  }
+
+  /** Returns the statistics of the window, with the values that have not entered it as buffered. */
+  public ChannelStatistics createStatistics(ChannelTable channelTable, long nowMillis) {
+    ChannelStatistics statistics =
+        window == null
+            ? new ChannelStatistics(0, 0, 0, 0, 0)
+            : channelTable.createStatistics(window);
+    return statistics.addStatistics(
+        new ChannelStatistics(
+            (int) Math.min(countUnfedValues(), Integer.MAX_VALUE),
+            0,
+            0,
+            0,
+            Math.max(0, nowMillis - getUnfedMillis())));
+  }
+
+  /** Returns when the first value after the window was put, or {@link Long#MAX_VALUE}. */
+  private long getUnfedMillis() {
+    if (nextOffset < log.tailOffset) {
+      return nextMillis;
+    }
+    long index = nextOffset - log.tailOffset;
+    return index < log.tailMillis.size() ? log.tailMillis.getLong((int) index) : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the feed has not found the value that it was sought to. */
+  public boolean isSeeking() {
+    return seekMillis != 0;
+  }
+
+  /**
+   * Returns how many more bytes the window accepts. It accepts any one value if that is positive.
+   */
+  public long countRoomBytes() {
+    if (window == null) {
+      return 0;
+    }
+    long usedBytes = window.getByteCount() + VALUE_OVERHEAD_BYTES * window.countAllValues();
+    long roomBytes = layout.windowBytes() - usedBytes;
+    boolean hasOnlyHeldValues = FeedChannels.countUnheldValues(window) == 0;
+    return hasOnlyHeldValues
+        ? Math.min(
+            layout.windowBytes(), roomBytes + (HELD_WINDOW_MULTIPLE - 1L) * layout.windowBytes())
+        : roomBytes;
+  }
+
+  /** Returns whether a refill would be large enough to be worth a command, or is needed. */
+  public boolean needsRefill() {
+    if (window == null || nextOffset == log.getEndOffset()) {
+      return false;
+    }
+    long roomBytes = countRoomBytes();
+    return roomBytes > (window.hasQueuedValue() ? layout.windowBytes() / 2 : 0);
+  }
+
+  /** Returns the blocks with the next values, or null if those are in the tail. */
+  public @Nullable Range findNextRange() {
+    if (nextOffset >= log.tailOffset) {
+      return null;
+    }
+    Segment segment = log.findSegment(nextOffset);
+    long endPosition = position + Math.max(1, countRoomBytes());
+    return new Range(segment.id(), position, (int) Math.min(endPosition, segment.fileBytes()));
+  }
+
+  /** Returns the command that continues this feed with {@code blocks} of {@link #findNextRange}. */
+  public TopicCommand.FeedFromFile createRefill(List<TopicBlock> blocks) {
+    List<byte[]> values = new ArrayList<>();
+    long roomBytes = countRoomBytes();
+    long offset = nextOffset;
+    long millis = nextMillis;
+    int nextPosition = position;
+    for (TopicBlock block : blocks) {
+      Invariants.checkOrder("the first offset of a block", block.firstOffset(), "the next", offset);
+      for (long index = offset - block.firstOffset(); index < block.values().size(); index++) {
+        millis = block.timesMillis()[(int) index];
+        if (roomBytes <= 0) {
+          return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
+        } else if (!values.isEmpty() || millis >= seekMillis) {
+          byte[] value = block.values().get((int) index);
+          values.add(value);
+          roomBytes -= VALUE_OVERHEAD_BYTES + value.length;
+        }
+        offset++;
+      }
+      nextPosition = block.position() + block.byteCount();
+    }
+    return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
+  }
+
+  void feedFromFile(TopicCommand.FeedFromFile refill) {
+    Channel channel = requireNonNull(window, "window");
+    boolean endsSegment = log.findSegment(nextOffset).endOffset() == refill.endOffset();
+    nextOffset = refill.endOffset() - refill.values().size();
+    for (byte[] value : refill.values()) {
+      feedValue(channel, value);
+    }
+    position = endsSegment ? 0 : refill.nextPosition();
+    nextMillis = refill.nextMillis();
+    seekMillis = refill.values().isEmpty() ? seekMillis : 0;
+    channels.settleChannel(channel);
+  }
+
+  /** Fills the window from the tail, if that has the next value. */
+  void feedFromTail() {
+    Channel channel = window;
+    long roomBytes = countRoomBytes();
+    if (channel == null || nextOffset < log.tailOffset || roomBytes <= 0) {
+      return;
+    }
+    while (roomBytes > 0 && nextOffset < log.getEndOffset()) {
+      byte[] value = log.tail.get((int) (nextOffset - log.tailOffset));
+      feedValue(channel, value);
+      roomBytes -= VALUE_OVERHEAD_BYTES + value.length;
+    }
+    channels.settleChannel(channel);
+  }
+
+  private void feedValue(Channel channel, byte[] value) {
+    if (unmarkedBytes >= layout.segmentBytes() / MARKS_PER_SEGMENT) {
+      marks.subList(0, findMarkIndex(channel)).clear();
+      addMark();
+    }
+    unmarkedBytes += PartitionLog.countBytes(value);
+    nextOffset++;
+    channels.appendValue(channel, value);
+  }
+
+  private void addMark() {
+    marks.add(new Mark(channels.getNextId(), nextOffset));
+    unmarkedBytes = 0;
+  }
+
+  /** Returns the index of the last mark that precedes every value of {@code channel}. */
+  private int findMarkIndex(Channel channel) {
+    long lowestId = FeedChannels.findLowestValueId(channel);
+    int index = 0;
+    while (index + 1 < marks.size() && marks.get(index + 1).firstId() <= lowestId) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns an offset before which the subscription needs no value. It scans the window. */
+  long findAcknowledgedOffset() {
+    return window == null || window.countAllValues() == 0
+        ? nextOffset
+        : marks.get(findMarkIndex(window)).firstOffset();
+  }
+
+  /** Follows the move of values from the tail to {@code block}. */
+  void handleSealed(TopicBlock block) {
+    long index = nextOffset - block.firstOffset();
+    if (index >= 0 && index < block.values().size()) {
+      position = block.position();
+      nextMillis = block.timesMillis()[(int) index];
+    }
+  }
+
+  /** Follows a deletion of values. A feed that needed one of them ends until its next seek. */
+  void handleDeletion() {
+    if (window != null && nextOffset < log.getStartOffset()) {
+      droppedCount = window.countAllValues();
+      deleteWindow();
+    }
+  }
+
+  void deleteWindow() {
+    Channel deleted = window;
+    window = null;
+    if (deleted != null) {
+      channels.deleteChannel(deleted);
+    }
+  }
+
+  /** Continues in a new window, with the first value that was put from {@code startMillis} on. */
+  void seek(long startMillis) {
+    deleteWindow();
+    window = channels.createChannel(name);
+    droppedCount = 0;
+    position = 0;
+    Segment first =
+        log.segments.stream()
+            .filter(segment -> segment.lastMillis() >= startMillis)
+            .findFirst()
+            .orElse(null);
+    if (first != null) {
+      nextOffset = first.firstOffset();
+      nextMillis = Math.max(first.firstMillis(), startMillis);
+      seekMillis = first.firstMillis() < startMillis ? startMillis : 0;
+    } else {
+      int index = startMillis == TopicRequest.LATEST ? log.tail.size() : 0;
+      while (index < log.tailMillis.size() && log.tailMillis.getLong(index) < startMillis) {
+        index++;
+      }
+      nextOffset = log.tailOffset + index;
+      seekMillis = 0;
+    }
+    marks.clear();
+    addMark();
+  }
+
+  Image createImage() {
+    return new Image(
+        name,
+        nextOffset,
+        position,
+        nextMillis,
+        seekMillis,
+        droppedCount,
+        List.copyOf(marks),
+        unmarkedBytes);
+  }
+
+  void restore(Image image) {
+    window = channels.findChannel(name);
+    nextOffset = image.nextOffset();
+    position = image.position();
+    nextMillis = image.nextMillis();
+    seekMillis = image.seekMillis();
+    droppedCount = image.droppedCount();
+    marks.addAll(image.marks());
+    unmarkedBytes = image.unmarkedBytes();
+  }
+}

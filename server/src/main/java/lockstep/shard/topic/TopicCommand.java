@@ -1,0 +1,104 @@
+package lockstep.shard.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicSettings;
+import lockstep.wire.Tag;
+
+/** One deterministic change to a {@link TopicTable}. Its leader has checked that it applies. */
+public sealed interface TopicCommand {
+  void applyTo(TopicTable table);
+
+  /** Decides the settings of a topic. */
+  @Tag(0)
+  record CreateDescriptor(ObjectName name, TopicSettings settings) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.descriptors.put(name, settings);
+    }
+  }
+
+  /** Adds an empty partition. */
+  @Tag(1)
+  record CreatePartition(ObjectName name, TopicSettings settings, TopicLayout layout)
+      implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.createPartition(name, settings, layout);
+    }
+  }
+
+  /** Creates a feed unless it exists, and continues it from {@code startMillis}. */
+  @Tag(2)
+  record Seek(ObjectName feed, long startMillis) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.getOrAddFeed(feed).seek(startMillis);
+    }
+  }
+
+  /** Removes the descriptor, partition or feed {@code name}. */
+  @Tag(3)
+  record Delete(ObjectName name) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.deleteName(name);
+    }
+  }
+
+  /** Appends {@code value} to the partition of {@code key}. */
+  @Tag(4)
+  record Append(ObjectName key, byte[] value) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.appendValue(requireNonNull(table.findPartitionOf(key), "partition"), value);
+    }
+  }
+
+  /** Gives the new values the time {@code nowMillis} since 1970, and seals the full blocks. */
+  @Tag(5)
+  record Stamp(long nowMillis) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.stampValues(nowMillis);
+    }
+  }
+
+  /** Fills the window of {@code feed} from the tail of its partition. */
+  @Tag(6)
+  record FeedFromTail(ObjectName feed) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      requireNonNull(table.findFeed(feed), "feed").feedFromTail();
+    }
+  }
+
+  /**
+   * Adds {@code values}, which the leader has read from its files, to the window of {@code feed}.
+   * So no replica reads a file in order to apply its log.
+   *
+   * @param endOffset the offset after the last of the values. A seek skips those before the first
+   * @param nextPosition the position of the block with that offset
+   * @param nextMillis about the time of the value with that offset
+   */
+  @Tag(7)
+  record FeedFromFile(
+      ObjectName feed, List<byte[]> values, long endOffset, int nextPosition, long nextMillis)
+      implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      requireNonNull(table.findFeed(feed), "feed").feedFromFile(this);
+    }
+  }
+
+  /** Deletes the values of {@code partition} before {@code offset}, which is inside no segment. */
+  @Tag(8)
+  record Trim(ObjectName partition, long offset) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      requireNonNull(table.findPartition(partition), "partition").deleteBefore(offset);
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package lockstep.shard.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicName;
+import lockstep.protocol.TopicSettings;
+import lockstep.shard.channel.FeedChannels;
+import lockstep.shard.channel.PutTargets;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.TopicBlock;
+import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** The descriptors, partitions and feeds of the topics on a shard. */
+public final class TopicTable implements PutTargets {
+  /**
+   * The tails of a shard hold about this many full blocks: with more partitions they are smaller.
+   */
+  private static final int TAIL_BLOCK_COUNT = 32;
+
+  private static final int MAX_BLOCK_DIVISOR = 8;
+  private static final int SEGMENT_HEAP_BYTES = 128;
+  private static final int TAIL_VALUE_HEAP_BYTES = 24;
+  private static final int NAME_HEAP_BYTES = 1024;
+
+  private record DescriptorImage(ObjectName name, TopicSettings settings) {}
+
+  private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
+  private static final Codec<DescriptorImage> DESCRIPTOR_CODEC = Codec.of(DescriptorImage.class);
+  private static final Codec<Partition.Image> PARTITION_CODEC = Codec.of(Partition.Image.class);
+
+  final Map<ObjectName, TopicSettings> descriptors = new LinkedHashMap<>();
+  private final FeedChannels channels;
+  private final Map<ObjectName, Partition> partitions = new LinkedHashMap<>();
+  private final Map<ObjectName, Feed> feeds = new HashMap<>();
+
+  /** The partitions with values that have no time. */
+  private final List<Partition> unstampedPartitions = new ArrayList<>();
+
+  /** An output, and no part of the state. */
+  private final Queue<TopicBlock> sealedBlocks = new ConcurrentLinkedQueue<>();
+
+  private long lastSegmentId;
+
+  public TopicTable(FeedChannels channels) {
+    this.channels = channels;
+  }
+
+  public @Nullable TopicSettings findDescriptor(ObjectName name) {
+    return descriptors.get(name);
+  }
+
+  public @Nullable Partition findPartition(ObjectName name) {
+    return partitions.get(name);
+  }
+
+  /** Returns the partition of {@code name} if that is a key, and otherwise null. */
+  public @Nullable Partition findPartitionOf(ObjectName name) {
+    return TopicName.findKind(name) == TopicName.Kind.KEY
+        ? partitions.get(TopicName.getPartitionName(name))
+        : null;
+  }
+
+  public @Nullable Feed findFeed(ObjectName name) {
+    return feeds.get(name);
+  }
+
+  public Collection<Partition> getPartitions() {
+    return partitions.values();
+  }
+
+  public int getDescriptorCount() {
+    return descriptors.size();
+  }
+
+  public boolean hasUnstampedValues() {
+    return !unstampedPartitions.isEmpty();
+  }
+
+  @Override
+  public long findTargetId(ObjectName name) {
+    Partition partition = findPartitionOf(name);
+    return partition == null ? 0 : partition.id;
+  }
+
+  @Override
+  public void putValue(ObjectName name, long targetId, byte[] value) {
+    Partition partition = findPartitionOf(name);
+    if (partition != null && partition.id == targetId) {
+      appendValue(partition, value);
+    }
+  }
+
+  void appendValue(Partition partition, byte[] value) {
+    if (partition.log.tailMillis.size() == partition.log.tail.size()) {
+      unstampedPartitions.add(partition);
+    }
+    partition.appendValue(value);
+  }
+
+  void createPartition(ObjectName name, TopicSettings settings, TopicLayout layout) {
+    partitions.put(name, new Partition(name, channels.takeId(), settings, layout));
+  }
+
+  Feed getOrAddFeed(ObjectName name) {
+    Feed feed = feeds.get(name);
+    if (feed == null) {
+      Partition partition = getPartitionOfFeed(name);
+      feed = new Feed(name, partition.log, partition.layout, channels);
+      partition.feeds.add(feed);
+      feeds.put(name, feed);
+    }
+    return feed;
+  }
+
+  private Partition getPartitionOfFeed(ObjectName name) {
+    return requireNonNull(partitions.get(TopicName.getPartitionName(name)), "partition");
+  }
+
+  void deleteName(ObjectName name) {
+    descriptors.remove(name);
+    Feed feed = feeds.remove(name);
+    if (feed != null) {
+      getPartitionOfFeed(name).feeds.remove(feed);
+      feed.deleteWindow();
+    }
+    Partition partition = partitions.get(name);
+    if (partition != null) {
+      List.copyOf(partition.feeds).forEach(deleted -> deleteName(deleted.name));
+      partitions.remove(name);
+      unstampedPartitions.remove(partition);
+    }
+  }
+
+  void stampValues(long nowMillis) {
+    // The order decides the ids of segments, and a snapshot does not keep it.
+    unstampedPartitions.sort(Comparator.comparingLong(partition -> partition.id));
+    for (Partition partition : unstampedPartitions) {
+      partition.log.stampValues(nowMillis);
+      int blockBytes = computeBlockBytes(partition.layout);
+      while (partition.log.tailBytes >= blockBytes) {
+        TopicBlock block =
+            partition.log.sealBlock(blockBytes, partition.layout, () -> ++lastSegmentId);
+        partition.feeds.forEach(feed -> feed.handleSealed(block));
+        sealedBlocks.add(block);
+      }
+    }
+    unstampedPartitions.clear();
+  }
+
+  /** Returns the size that the values of a block reach with the one that completes it. */
+  private int computeBlockBytes(TopicLayout layout) {
+    int divisor = Math.min(1 + (partitions.size() - 1) / TAIL_BLOCK_COUNT, MAX_BLOCK_DIVISOR);
+    int paddedBytes = layout.blockBytes() / divisor;
+    int alignedBytes = paddedBytes / layout.alignmentBytes() * layout.alignmentBytes();
+    return alignedBytes > 0 ? alignedBytes - TopicBlock.HEADER_BYTES : Math.max(1, paddedBytes);
+  }
+
+  /** Returns the blocks that were sealed since the last call. Thread-safe. */
+  public List<TopicBlock> takeSealedBlocks() {
+    if (sealedBlocks.isEmpty()) {
+      return List.of();
+    }
+    List<TopicBlock> blocks = new ArrayList<>();
+    for (TopicBlock block = sealedBlocks.poll(); block != null; block = sealedBlocks.poll()) {
+      blocks.add(block);
+    }
+    return blocks;
+  }
+
+  /**
+   * Ends the open segments, and skips the ids up to {@code id}, which a lost history may have used.
+   */
+  public void advanceSegmentIds(long id) {
+    partitions.values().forEach(partition -> partition.log.isLastSegmentOpen = false);
+    if (!partitions.isEmpty() || lastSegmentId > 0) {
+      lastSegmentId = Math.max(lastSegmentId, id);
+    }
+  }
+
+  /** Deletes a segment that no replica has intact, and the earlier ones of its partition. */
+  public void dropSegment(long segmentId) {
+    for (Partition partition : partitions.values()) {
+      partition.log.segments.stream()
+          .filter(segment -> segment.id() == segmentId)
+          .findAny()
+          .ifPresent(segment -> partition.deleteBefore(segment.endOffset()));
+    }
+  }
+
+  public SegmentManifest createManifest() {
+    return new SegmentManifest(
+        lastSegmentId,
+        partitions.values().stream()
+            .flatMap(partition -> partition.log.segments.stream())
+            .map(segment -> new SegmentManifest.Extent(segment.id(), segment.fileBytes()))
+            .sorted(Comparator.comparingLong(SegmentManifest.Extent::segmentId))
+            .toList());
+  }
+
+  /** Returns the heap of everything but the windows, which count as channels. */
+  public long estimateHeapBytes() {
+    long heapBytes =
+        (long) NAME_HEAP_BYTES * (descriptors.size() + partitions.size() + feeds.size());
+    for (Partition partition : partitions.values()) {
+      heapBytes +=
+          partition.log.tailBytes
+              + (long) TAIL_VALUE_HEAP_BYTES * partition.log.tail.size()
+              + (long) SEGMENT_HEAP_BYTES * partition.log.segments.size();
+    }
+    return heapBytes;
+  }
+
+  public TopicUsage measureUsage() {
+    long fileBytes = 0;
+    Feed laggingFeed = null;
+    long lagBytes = 0;
+    for (Partition partition : partitions.values()) {
+      fileBytes += partition.log.fileBytes;
+      for (Feed feed : partition.feeds) {
+        long byteCount = feed.estimateLagBytes();
+        if (laggingFeed == null || byteCount > lagBytes) {
+          laggingFeed = feed;
+          lagBytes = byteCount;
+        }
+      }
+    }
+    return new TopicUsage(fileBytes, laggingFeed == null ? null : laggingFeed.name, lagBytes);
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    snapshot.add(ID_CODEC, lastSegmentId);
+    snapshot.addAll(
+        DESCRIPTOR_CODEC,
+        descriptors.entrySet().stream()
+            .map(entry -> new DescriptorImage(entry.getKey(), entry.getValue()))
+            .toList());
+    snapshot.addAll(
+        PARTITION_CODEC, partitions.values().stream().map(Partition::createImage).toList());
+  }
+
+  /** Fills this empty table, whose channels have been restored. */
+  public void restore(SnapshotReader snapshot) throws IOException {
+    lastSegmentId = snapshot.read(ID_CODEC);
+    for (DescriptorImage image : snapshot.readAll(DESCRIPTOR_CODEC)) {
+      descriptors.put(image.name(), image.settings());
+    }
+    for (Partition.Image image : snapshot.readAll(PARTITION_CODEC)) {
+      Partition partition =
+          new Partition(image.name(), image.id(), image.settings(), image.layout());
+      partitions.put(image.name(), partition);
+      partition.log.restore(image.log());
+      image.feeds().forEach(feed -> getOrAddFeed(feed.name()).restore(feed));
+      if (partition.log.tailMillis.size() < partition.log.tail.size()) {
+        unstampedPartitions.add(partition);
+      }
+    }
+  }
+}

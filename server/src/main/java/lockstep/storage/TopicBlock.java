@@ -1,0 +1,115 @@
+package lockstep.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.wire.Crc32c;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive values of a partition, at a position of a segment file. Every replica derives the
+ * same bytes for it from the log.
+ *
+ * <p>The encoding is a CRC-32C of the rest, {@code byteCount}, the segment id, the position, the
+ * first offset and the count of values; then the time, length and bytes of each value; then zeros.
+ *
+ * @param byteCount the encoded size, which is padded so that no write shares a sector with the last
+ * @param firstOffset the number of values that the partition got before the first of these
+ * @param timesMillis when each value was put
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record TopicBlock(
+    long segmentId,
+    int position,
+    int byteCount,
+    long firstOffset,
+    long[] timesMillis,
+    List<byte[]> values) {
+  public static final int HEADER_BYTES = 32;
+  public static final int VALUE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** Above the size of any block. It bounds what a damaged length makes a reader allocate. */
+  private static final int MAX_BYTES = 8 << 20;
+
+  private static final int LENGTH_OFFSET = 4;
+  private static final int SEGMENT_OFFSET = 8;
+  private static final int POSITION_OFFSET = 16;
+
+  /** A verified block in its stored form. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Encoded(byte[] bytes) {
+    /** Verifies {@code bytes}. */
+    public static Encoded verify(byte[] bytes) throws DamagedStorageException {
+      if (bytes.length < HEADER_BYTES
+          || readLength(bytes) != bytes.length
+          || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes)) {
+        throw new DamagedStorageException("a block of a topic fails its checksum");
+      }
+      return new Encoded(bytes);
+    }
+
+    /** Reads the next block of {@code input}, or returns null at its end. */
+    public static @Nullable Encoded read(InputStream input) throws IOException {
+      byte[] header = input.readNBytes(HEADER_BYTES);
+      if (header.length == 0) {
+        return null;
+      }
+      byte[] bytes = Arrays.copyOf(header, readLength(Arrays.copyOf(header, HEADER_BYTES)));
+      input.readNBytes(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      return verify(bytes);
+    }
+
+    public long getSegmentId() {
+      return ByteBuffer.wrap(bytes).getLong(SEGMENT_OFFSET);
+    }
+
+    public int getPosition() {
+      return ByteBuffer.wrap(bytes).getInt(POSITION_OFFSET);
+    }
+
+    public int getEndPosition() {
+      return getPosition() + bytes.length;
+    }
+
+    public TopicBlock decode() {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes).position(POSITION_OFFSET + Integer.BYTES);
+      long firstOffset = buffer.getLong();
+      long[] timesMillis = new long[buffer.getInt()];
+      List<byte[]> values = new ArrayList<>(timesMillis.length);
+      for (int index = 0; index < timesMillis.length; index++) {
+        timesMillis[index] = buffer.getLong();
+        byte[] value = new byte[buffer.getInt()];
+        buffer.get(value);
+        values.add(value);
+      }
+      return new TopicBlock(
+          getSegmentId(), getPosition(), bytes.length, firstOffset, timesMillis, values);
+    }
+  }
+
+  public Encoded encode() {
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount).position(LENGTH_OFFSET);
+    buffer.putInt(byteCount).putLong(segmentId).putInt(position);
+    buffer.putLong(firstOffset).putInt(values.size());
+    for (int index = 0; index < values.size(); index++) {
+      buffer.putLong(timesMillis[index]).putInt(values.get(index).length).put(values.get(index));
+    }
+    return new Encoded(buffer.putInt(0, computeChecksum(buffer.array())).array());
+  }
+
+  /** Returns the size of the block that starts with {@code header}. */
+  static int readLength(byte[] header) throws DamagedStorageException {
+    int length = ByteBuffer.wrap(header).getInt(LENGTH_OFFSET);
+    if (length < HEADER_BYTES || length > MAX_BYTES) {
+      throw new DamagedStorageException("a block of a topic has the invalid length " + length);
+    }
+    return length;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    return Crc32c.computeChecksum(bytes, LENGTH_OFFSET, bytes.length - LENGTH_OFFSET);
+  }
+}
