@@ -25,18 +25,23 @@ final class ObjectRecords {
   private static final int MIN_SPARE_BYTES = 4;
   private static final int MAX_SPARE_BYTES = 127;
 
+  /** Enough for all but the name and the value, without a validator or metadata. */
+  private static final int TYPICAL_HEADER_BYTES = 16;
+
   private ObjectRecords() {}
 
   static byte[] createRecord(ObjectName name, StoredObject object, RecordPool pool) {
     byte[] nameBytes = name.getBytes();
-    WireWriter header = new WireWriter();
+    WireWriter header = new WireWriter(nameBytes.length + TYPICAL_HEADER_BYTES);
     header.writeByte(0);
     header.writeByte(nameBytes.length >>> Byte.SIZE);
     header.writeByte(nameBytes.length);
     header.writeRaw(nameBytes, 0, nameBytes.length);
-    header.writeBytes(
-        ATTRIBUTES_CODEC.encode(
-            new Attributes(object.kind(), object.validator(), object.metadata())));
+    WireWriter attributes = new WireWriter(TYPICAL_HEADER_BYTES);
+    ATTRIBUTES_CODEC.write(
+        attributes, new Attributes(object.kind(), object.validator(), object.metadata()));
+    header.writeVarInt(attributes.size());
+    header.writeRaw(attributes.getBuffer(), 0, attributes.size());
     return appendValue(header.getBuffer(), header.size(), object.value(), pool);
   }
 

@@ -27,7 +27,7 @@ public final class ObjectTable {
 
   public final ExpiryTable expiries = new ExpiryTable();
 
-  private final RecordTable records = new RecordTable();
+  final RecordTable records = new RecordTable();
   private final Codec<byte[]> recordCodec = ObjectRecords.createCodec(records.pool);
   private final BundleStore bundles;
   private final WatchTable watches;

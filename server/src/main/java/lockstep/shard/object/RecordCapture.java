@@ -1,11 +1,12 @@
 package lockstep.shard.object;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.AbstractList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * The records of a {@link RecordTable} at one instant, for one reader on any thread. The table
@@ -39,9 +40,25 @@ final class RecordCapture {
    */
   List<byte[]> sortRecords() {
     requireUnfinished();
-    int[] order = IntStream.range(0, slots.length).filter(slot -> slots[slot] != null).toArray();
-    IntArrays.quickSort(order, this::compareSlots);
-    return Arrays.stream(order).mapToObj(slot -> slots[slot]).toList();
+    long[] order = new long[slots.length];
+    int count = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      order[count] = (long) hashes[slot] << Integer.SIZE | slot;
+      count += slots[slot] == null ? 0 : 1;
+    }
+    LongArrays.radixSort(order, 0, count);
+    int[] sortedSlots = new int[count];
+    int runStart = 0;
+    for (int index = 0; index < count; index++) {
+      sortedSlots[index] = (int) order[index];
+      if (index + 1 == count || (order[index] ^ order[index + 1]) >>> Integer.SIZE != 0) {
+        if (index > runStart) {
+          IntArrays.quickSort(sortedSlots, runStart, index + 1, this::compareNames);
+        }
+        runStart = index + 1;
+      }
+    }
+    return new PrefetchingList(sortedSlots);
   }
 
   /** Lets the table overwrite the records again. */
@@ -49,10 +66,31 @@ final class RecordCapture {
     isFinished = true;
   }
 
-  private int compareSlots(int first, int second) {
-    return hashes[first] != hashes[second]
-        ? Integer.compare(hashes[first], hashes[second])
-        : ObjectRecords.compareNames(slots[first], slots[second]);
+  private int compareNames(int firstSlot, int secondSlot) {
+    return ObjectRecords.compareNames(slots[firstSlot], slots[secondSlot]);
+  }
+
+  /** Prefetches the records for a reader that goes through them in order. */
+  private final class PrefetchingList extends AbstractList<byte[]> {
+    private final int[] order;
+
+    PrefetchingList(int[] order) {
+      this.order = order;
+    }
+
+    @Override
+    public byte[] get(int index) {
+      if (index % RecordPrefetch.BATCH_SIZE == 0) {
+        RecordPrefetch.loadRecords(
+            slots, order, index, Math.min(index + RecordPrefetch.BATCH_SIZE, order.length));
+      }
+      return slots[order[index]];
+    }
+
+    @Override
+    public int size() {
+      return order.length;
+    }
   }
 
   private void requireUnfinished() {

@@ -48,6 +48,26 @@ final class RecordTable {
     }
   }
 
+  /** Loads a record for each of the first {@code count} hashes. See {@link RecordPrefetch}. */
+  void prefetchRecords(int[] nameHashes, int count) {
+    int mask = records.length - 1;
+    int[] slots = new int[count];
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      int slot = nameHashes[index] & mask;
+      sum += hashes[slot] + (records[slot] == null ? 0 : 1);
+    }
+    RecordPrefetch.keepResult(sum);
+    for (int index = 0; index < count; index++) {
+      int slot = nameHashes[index] & mask;
+      while (records[slot] != null && hashes[slot] != nameHashes[index]) {
+        slot = (slot + 1) & mask;
+      }
+      slots[index] = slot;
+    }
+    RecordPrefetch.loadRecords(records, slots, 0, count);
+  }
+
   byte @Nullable [] getRecord(int slot) {
     return records[slot];
   }
