@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clojure.lang.Keyword;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +30,28 @@ final class KeywordCache {
       this.keyword = keyword;
       this.encoded = encoded;
       length = encoded.length;
-      firstWord = readWord(encoded, 0, length);
-      secondWord = readWord(encoded, Long.BYTES, length - Long.BYTES);
+      byte[] padded = Arrays.copyOf(encoded, INLINE_BYTES);
+      firstWord = readWord(padded, 0);
+      secondWord = readWord(padded, Long.BYTES);
     }
   }
 
   private static final @Nullable Entry[] BY_KEYWORD = new Entry[1 << INDEX_BITS];
   private static final @Nullable Entry[] BY_BYTES = new Entry[1 << INDEX_BITS];
 
+  /** By the length of a short form, the bits of it in its first word and in its second one. */
+  private static final long[] FIRST_MASKS = createMasks(0);
+
+  private static final long[] SECOND_MASKS = createMasks(Long.BYTES);
+
   private KeywordCache() {}
+
+  private static long[] createMasks(int wordOffset) {
+    return IntStream.rangeClosed(0, 1 + Tags.MAX_INLINE)
+        .map(length -> Math.max(0, length - wordOffset))
+        .mapToLong(count -> count >= Long.BYTES ? -1 : (1L << (count * Byte.SIZE)) - 1)
+        .toArray();
+  }
 
   /** Writes the short form of {@code keyword}, or returns false if it has none. */
   static boolean writeKeyword(ValueOutput output, Keyword keyword) {
@@ -75,20 +89,29 @@ final class KeywordCache {
 
   /** Returns the keyword whose short form, with its tag, is the given range of {@code bytes}. */
   static Keyword readKeyword(byte[] bytes, int offset, int length) {
-    long firstWord = readWord(bytes, offset, length);
-    long secondWord = readWord(bytes, offset + Long.BYTES, length - Long.BYTES);
+    byte[] words = bytes.length >= Long.BYTES ? bytes : Arrays.copyOf(bytes, Long.BYTES);
+    long firstWord = readWord(words, offset) & FIRST_MASKS[length];
+    long secondWord = readWord(words, offset + Long.BYTES) & SECOND_MASKS[length];
     long hash = firstWord + secondWord * 31;
     if (length > INLINE_BYTES) {
-      hash += readWord(bytes, offset + length - Long.BYTES, Long.BYTES) * 961;
+      hash += readWord(words, offset + length - Long.BYTES) * 961;
     }
     int index = (int) (((hash ^ (hash >>> 29)) * 0x9E3779B97F4A7C15L) >>> (64 - INDEX_BITS));
+    Entry entry = BY_BYTES[index];
+    if (entry != null
+        && entry.firstWord == firstWord
+        && entry.secondWord == secondWord
+        && length <= INLINE_BYTES) {
+      return entry.keyword;
+    }
+    return findKeyword(bytes, offset, length, index);
+  }
+
+  private static Keyword findKeyword(byte[] bytes, int offset, int length, int index) {
     for (int way = 0; way < 2; way++) {
       Entry entry = BY_BYTES[index ^ way];
       if (entry != null
-          && entry.firstWord == firstWord
-          && entry.secondWord == secondWord
-          && (length <= INLINE_BYTES
-              || Arrays.equals(entry.encoded, 0, length, bytes, offset, offset + length))) {
+          && Arrays.equals(entry.encoded, 0, entry.length, bytes, offset, offset + length)) {
         return entry.keyword;
       }
     }
@@ -113,19 +136,12 @@ final class KeywordCache {
     return entry;
   }
 
-  /** Returns up to 8 of the {@code length} bytes at {@code offset}, padded with zeros. */
-  private static long readWord(byte[] bytes, int offset, int length) {
-    if (length <= 0) {
-      return 0;
-    }
-    if (offset <= bytes.length - Long.BYTES) {
-      long word = (long) ValueOutput.LONG_VIEW.get(bytes, offset);
-      return length >= Long.BYTES ? word : word & ((1L << (length * Byte.SIZE)) - 1);
-    }
-    long word = 0;
-    for (int index = 0; index < length; index++) {
-      word |= (bytes[offset + index] & 0xFFL) << (index * Byte.SIZE);
-    }
-    return word;
+  /**
+   * Returns the 8 bytes at {@code offset}, of which those after the end of {@code bytes} have any
+   * value. It has no branch, because the lengths of keywords are unpredictable.
+   */
+  private static long readWord(byte[] bytes, int offset) {
+    int start = Math.min(offset, bytes.length - Long.BYTES);
+    return (long) ValueOutput.LONG_VIEW.get(bytes, start) >>> ((offset - start) * Byte.SIZE);
   }
 }

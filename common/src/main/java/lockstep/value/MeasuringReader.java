@@ -65,6 +65,11 @@ final class MeasuringReader extends ValueReader {
     return hasOnlyPlainValues() ? new PlainEncoding(bytes, handles, maxDepth, maxPartCount) : null;
   }
 
+  @Override
+  @Nullable Object readKeywordKey(int tag) {
+    return readTagged(tag);
+  }
+
   private long estimateOwnBytes(Object value) {
     if (value instanceof String text) {
       return (long) STRING_BYTES + text.length();

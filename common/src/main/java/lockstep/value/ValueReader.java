@@ -363,12 +363,16 @@ public class ValueReader implements ScalarInput {
     } else if (tag >= Tags.SHORT_STRING) {
       return readLatin1(tag - Tags.SHORT_STRING);
     } else if (tag >= Tags.SHORT_KEYWORD) {
-      int length = tag - Tags.SHORT_KEYWORD;
-      return KeywordCache.readKeyword(input.getBuffer(), input.skip(length) - 1, length + 1);
+      return readShortKeyword(tag);
     } else if (tag == Tags.LONG) {
       return readSignedLong();
     }
     return readUncommon(tag);
+  }
+
+  private Object readShortKeyword(int tag) {
+    int length = tag - Tags.SHORT_KEYWORD;
+    return KeywordCache.readKeyword(input.getBuffer(), input.skip(length) - 1, length + 1);
   }
 
   private @Nullable Object readUncommon(int tag) {
@@ -654,19 +658,32 @@ public class ValueReader implements ScalarInput {
   }
 
   private @Nullable Object readKey() {
+    int tag = input.readByte();
+    // Most keys are keywords. A branch of their own is predictable, unlike that of all values.
+    return tag >= Tags.SHORT_KEYWORD && tag < Tags.SHORT_STRING
+        ? readKeywordKey(tag)
+        : readOtherKey(tag);
+  }
+
+  /** As {@link #readTagged}, for a key that is a short keyword. */
+  @Nullable Object readKeywordKey(int tag) {
+    return readShortKeyword(tag);
+  }
+
+  private @Nullable Object readOtherKey(int tag) {
     int previousCount = unheldRecordCount;
-    Object key = keptKeys == null ? readValue() : readKeptKey(keptKeys);
+    Object key = keptKeys == null ? readTagged(tag) : readKeptKey(tag, keptKeys);
     if (unheldRecordCount != previousCount) {
       throw IncompatibleRecordException.forUnheldField(unheldRecordName);
     }
     return key;
   }
 
-  private @Nullable Object readKeptKey(Set<@Nullable Object> keys) {
+  private @Nullable Object readKeptKey(int tag, Set<@Nullable Object> keys) {
     int previousCount = unusableRecordCount;
     boolean wasInKeptKey = isInKeptKey;
     isInKeptKey = true;
-    Object key = readValue();
+    Object key = readTagged(tag);
     isInKeptKey = wasInKeptKey;
     if (unusableRecordCount != previousCount) {
       keys.add(key);

@@ -17,6 +17,8 @@ import clojure.lang.PersistentVector;
 import clojure.lang.RT;
 import clojure.lang.Sorted;
 import clojure.lang.Symbol;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -35,6 +37,19 @@ public class ValueWriter {
 
   /** Most exceptions and patterns in one value. Each takes kilobytes of memory once decoded. */
   static final int MAX_LARGE_OBJECT_COUNT = 8192;
+
+  /** The alternating keys and values of an array map. */
+  private static final VarHandle ARRAY_MAP_ENTRIES;
+
+  static {
+    try {
+      ARRAY_MAP_ENTRIES =
+          MethodHandles.privateLookupIn(PersistentArrayMap.class, MethodHandles.lookup())
+              .findVarHandle(PersistentArrayMap.class, "array", Object[].class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("unsupported Clojure version: PersistentArrayMap has changed", e);
+    }
+  }
 
   protected final ValueOutput output;
   final CodeResolver codeResolver;
@@ -57,15 +72,6 @@ public class ValueWriter {
   private @Nullable SharedObjects sharedObjects;
   private @Nullable SharedObjects sharedDates;
   private @Nullable CollectionAliases aliases;
-
-  private final AFn entryWriter =
-      new AFn() {
-        @Override
-        public Object invoke(Object accumulator, Object key, Object value) {
-          writeEntry(key, value);
-          return accumulator;
-        }
-      };
 
   protected ValueWriter(ValueOutput output, CodeResolver codeResolver) {
     this.output = output;
@@ -116,12 +122,15 @@ public class ValueWriter {
   protected void writeComposite(Object value) {
     if (value instanceof PersistentArrayMap map) {
       writeMetadata(map.meta());
-      output.writeHeader(Tags.ARRAY_MAP, map.count());
-      map.kvreduce(entryWriter, null);
+      @Nullable Object[] entries = (Object[]) ARRAY_MAP_ENTRIES.get(map);
+      output.writeHeader(Tags.ARRAY_MAP, entries.length / 2);
+      for (int index = 0; index < entries.length; index += 2) {
+        writeEntry(entries[index], entries[index + 1]);
+      }
     } else if (value instanceof PersistentHashMap map) {
       writeMetadata(map.meta());
       output.writeHeader(Tags.HASH_MAP, map.count());
-      map.kvreduce(entryWriter, null);
+      writeEntries(map);
     } else if (value instanceof PersistentVector vector) {
       writeMetadata(vector.meta());
       output.writeHeader(Tags.VECTOR, vector.count());
@@ -250,7 +259,7 @@ public class ValueWriter {
       }
       case SORTED_MAP -> {
         writeSortedHeader(Tags.SORTED_MAP, (Sorted) value);
-        ((IKVReduce) value).kvreduce(entryWriter, null);
+        writeEntries((IKVReduce) value);
       }
       case SORTED_SET -> {
         writeSortedHeader(Tags.SORTED_SET, (Sorted) value);
@@ -401,6 +410,18 @@ public class ValueWriter {
     output.writeHeader(
         Tags.HANDLE, handle.getKind().ordinal() | (handle.isAutoAck() ? Tags.AUTO_ACK_FLAG : 0));
     output.writeBytes(handle.getName().getBytes());
+  }
+
+  private void writeEntries(IKVReduce map) {
+    map.kvreduce(
+        new AFn() {
+          @Override
+          public Object invoke(Object accumulator, Object key, Object value) {
+            writeEntry(key, value);
+            return accumulator;
+          }
+        },
+        null);
   }
 
   void writeEntry(@Nullable Object key, @Nullable Object value) {

@@ -37,6 +37,26 @@
       (is (thrown-with-msg? IllegalStateException #"ls/dosync" (operation))))
     (is (= [5 3] [@x @y]))))
 
+(deftest local-refs-commit-with-the-body
+  (testing "a lazy result is realized after the commit"
+    (is (= [[4 [1 4]]]
+           (ls/dosync (let [changes (atom nil)
+                            local (add-watch (ref 1) :key (fn [_ _ old new] (reset! changes [old new])))]
+                        (alter local inc)
+                        (commute local * 2)
+                        (lazy-seq [[@local @changes]]))))))
+  (testing "a later transaction of the run can write the ref"
+    (is (= [3] (ls/dosync (let [local (ref 1)]
+                            (alter local inc)
+                            (lazy-seq [(dosync (alter local inc))]))))))
+  (testing "a validator runs at the commit"
+    (is (thrown-with-msg? IllegalStateException #"Invalid reference state"
+                          (ls/dosync (alter (ref 1 :validator odd?) inc)))))
+  (testing "the writes of a failed body reach no later transaction"
+    (dotimes [_ 32]
+      (is (thrown? ArithmeticException (ls/dosync (/ (alter (ref 1 :validator odd?) inc) 0))))
+      (is (= [:done] (ls/dosync (ensure (ref 1)) (lazy-seq [(io! :done)])))))))
+
 (deftest nested-transactions-join
   (let [[x y z] (create-refs [10 0 0])]
     (ls/dosync (transfer! x y 3) (transfer! y z 1))

@@ -29,7 +29,7 @@ final class DeliveryEffects {
   private final TransactionCall table;
   private final DecodedCall call;
   private final BitSet isAcknowledged = new BitSet();
-  private final BitSet isRevoked = new BitSet();
+  private @Nullable BitSet isRevoked;
 
   /** Whether a check by an equal value has found the handler's delivery revoked. */
   private boolean hasFailedEqualCheck;
@@ -77,8 +77,12 @@ final class DeliveryEffects {
     if (!(mark instanceof Mark.Listed listed) || isAcknowledged.get(listed.index())) {
       return false;
     }
-    isRevoked.set(listed.index(), input.isDeliveryRevoked(listed.index()));
-    return !isRevoked.get(listed.index());
+    if (!input.isDeliveryRevoked(listed.index())) {
+      return true;
+    }
+    isRevoked = isRevoked == null ? new BitSet() : isRevoked;
+    isRevoked.set(listed.index());
+    return false;
   }
 
   private @Nullable Mark findIdenticalMark(ChannelHandle channel, @Nullable Object value) {
@@ -168,7 +172,9 @@ final class DeliveryEffects {
 
   private List<Integer> listRevokedDeliveries() {
     List<Integer> indexes = new ArrayList<>();
-    isRevoked.stream().forEach(index -> indexes.add(~index));
+    if (isRevoked != null) {
+      isRevoked.stream().forEach(index -> indexes.add(~index));
+    }
     return indexes;
   }
 

@@ -3,7 +3,6 @@ package lockstep.sandbox.transaction;
 import clojure.lang.ArraySeq;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
-import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
 import clojure.lang.Tuple;
 import clojure.lang.Util;
@@ -13,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.Executors;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.DecodedCall;
@@ -124,8 +122,7 @@ final class Transaction {
     Object result;
     isInDosync = true;
     try {
-      // Clojure's own transaction holds no refs. It makes io! throw.
-      result = LockingTransaction.runInTransaction(() -> invokeBody(arguments[0]));
+      result = ClojureTransaction.run(() -> invokeBody(arguments[0]));
     } finally {
       isInDosync = false;
     }
@@ -140,8 +137,11 @@ final class Transaction {
     for (int index = 0; index < states.size(); index++) {
       ObjectState state = states.get(index);
       if (state.needsValidation && state.hasValidator()) {
-        LockingTransaction.runInTransaction(
-            Executors.callable(() -> state.validate(state.getValue())));
+        ClojureTransaction.run(
+            () -> {
+              state.validate(state.getValue());
+              return null;
+            });
       }
     }
     isValidatingRefs = false;

@@ -1,8 +1,8 @@
 package lockstep.shard.object;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.AbstractList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
