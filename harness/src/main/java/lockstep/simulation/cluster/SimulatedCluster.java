@@ -138,7 +138,7 @@ public final class SimulatedCluster {
     addresses.remove(server.getOptions().listenAddress());
   }
 
-  private SimulatedServer getServer(int nodeId) {
+  public SimulatedServer getServer(int nodeId) {
     return servers.stream()
         .filter(server -> server.getOptions().nodeId() == nodeId)
         .findFirst()

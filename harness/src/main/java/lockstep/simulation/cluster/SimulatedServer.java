@@ -264,11 +264,13 @@ public final class SimulatedServer {
         || (isDamaged && message.startsWith("the cluster needs version"));
   }
 
-  /** Returns the format version of each replica's state. */
-  public List<Integer> listStateVersions() {
-    List<Integer> versions = new ArrayList<>();
+  /**
+   * Returns the format version of each shard's last state, also if its replica has been removed.
+   */
+  public Map<Integer, Integer> readStateVersions() {
+    Map<Integer, Integer> versions = new TreeMap<>();
     stateMachines.forEach(
-        (shard, stateMachine) -> versions.add(stateMachine.readVersion(profile.shardCount())));
+        (shard, machine) -> versions.put(shard, machine.readVersion(profile.shardCount())));
     return versions;
   }
 

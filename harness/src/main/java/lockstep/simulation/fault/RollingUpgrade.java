@@ -4,7 +4,9 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
+import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.client.UpgradeAdmin;
 import lockstep.checker.ViolationException;
 import lockstep.simulation.cluster.SimulatedCluster;
@@ -43,7 +45,8 @@ final class RollingUpgrade {
     for (int count = scheduler.getRandom().nextInt(2, 10); count > 0; count--) {
       restartServer(context.selectServer(), scheduler.drawBoolean(0.7) ? NEW_VERSION : OLD_VERSION);
       faultInjector.accept(scheduler.drawLogUniform(10 * MILLISECOND, SECOND));
-      if (listStateVersions().contains(NEW_VERSION)) {
+      if (cluster.getServers().stream()
+          .anyMatch(server -> server.readStateVersions().containsValue(NEW_VERSION))) {
         throw new ViolationException(
             "upgrade", "a shard has the new version before `upgrade finalize`");
       }
@@ -68,9 +71,7 @@ final class RollingUpgrade {
     context.endAllFaults();
     cluster.waitForStatus(
         "every replica has the new version",
-        status ->
-            status.isHealthy()
-                && listStateVersions().stream().allMatch(version -> version == NEW_VERSION));
+        status -> status.isHealthy() && status.nodes().stream().allMatch(this::hasNewVersion));
     SimulatedServer server = context.selectServer();
     restartServer(server, OLD_VERSION);
     context.endAllFaults();
@@ -95,9 +96,9 @@ final class RollingUpgrade {
     context.scheduleUndo(duration, server::endOutage);
   }
 
-  private List<Integer> listStateVersions() {
-    return cluster.getServers().stream()
-        .flatMap(server -> server.listStateVersions().stream())
-        .toList();
+  private boolean hasNewVersion(NodeStatus node) {
+    Map<Integer, Integer> versions = cluster.getServer(node.nodeId()).readStateVersions();
+    return node.replicas().stream()
+        .allMatch(replica -> versions.getOrDefault(replica.shard(), 0) == NEW_VERSION);
   }
 }
