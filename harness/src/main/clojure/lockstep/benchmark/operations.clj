@@ -1,6 +1,7 @@
 (ns lockstep.benchmark.operations
   "The operations of the benchmarks. A function that writes returns a CompletableFuture."
   (:require [clojure.core.async :as a]
+            [lockstep.async :as lsa]
             [lockstep.core :as ls])
   (:import (java.util.concurrent CompletableFuture)
            (java.util.function Function)))
@@ -56,6 +57,35 @@
 
 (defn update-key! [client name]
   (ls/swap-async! (ls/atom client name) increment-count))
+
+(defn open-channels
+  "Returns `channel-count` channels whose sliding buffers need no taker."
+  [client prefix channel-count]
+  (mapv #(lsa/chan client (str prefix %) (a/sliding-buffer 1000))
+        (range channel-count)))
+
+(defn update-and-put! [client name [channel]]
+  (let [counter (ls/atom client name)]
+    (ls/dosync-async
+     (swap! counter increment-count)
+     (lsa/put! channel 1))))
+
+(defn update-and-put-four! [client name [channel-0 channel-1 channel-2 channel-3]]
+  (let [counter (ls/atom client name)]
+    (ls/dosync-async
+     (swap! counter increment-count)
+     (lsa/put! channel-0 1)
+     (lsa/put! channel-1 1)
+     (lsa/put! channel-2 1)
+     (lsa/put! channel-3 1))))
+
+(defn update-and-put-each! [client name channel-array]
+  (let [counter (ls/atom client name)
+        channels (into [] channel-array)]
+    (ls/dosync-async
+     (swap! counter increment-count)
+     (doseq [channel channels]
+       (lsa/put! channel 1)))))
 
 (defn read-key-count [client name]
   (read-async (ls/atom client name) :count))

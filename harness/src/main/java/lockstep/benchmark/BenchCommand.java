@@ -15,6 +15,7 @@ import picocli.CommandLine.ParameterException;
       OperationCommand.HotCounterCommand.class,
       OperationCommand.ZipfCommand.class,
       OperationCommand.TransferCommand.class,
+      OperationCommand.PutCommand.class,
       OperationCommand.ChannelCommand.class,
       FeaturesCommand.class,
       CompareCommand.class,

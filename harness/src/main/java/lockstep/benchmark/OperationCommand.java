@@ -7,6 +7,7 @@ import lockstep.benchmark.operation.ChannelRoundTrip;
 import lockstep.benchmark.operation.CounterIncrement;
 import lockstep.benchmark.operation.KeyUpdate;
 import lockstep.benchmark.operation.OperationWorkload;
+import lockstep.benchmark.operation.TransactionalPut;
 import lockstep.benchmark.operation.Transfer;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.RunContext;
@@ -108,6 +109,28 @@ abstract class OperationCommand extends WorkloadCommand {
     @Override
     AuditedOperation createOperation(RunContext context) {
       return new Transfer(context, pattern, refCount);
+    }
+  }
+
+  @Command(name = "put", description = "Swap an atom and put on channels in a transaction.")
+  static final class PutCommand extends OperationCommand {
+    @Option(names = "--keys", paramLabel = "N", description = "Atoms (default 500).")
+    int keyCount = 500;
+
+    @Option(
+        names = "--pattern",
+        description =
+            "one (of 16 channels, the default), four (of 64) or loop (1 of 16 in a doseq).")
+    TransactionalPut.Pattern pattern = TransactionalPut.Pattern.ONE;
+
+    @Override
+    void validateOperationOptions() {
+      requireOption(keyCount >= 1, "--keys must be at least 1");
+    }
+
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new TransactionalPut(context, pattern, keyCount);
     }
   }
 

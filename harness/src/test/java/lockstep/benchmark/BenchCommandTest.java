@@ -85,6 +85,8 @@ class BenchCommandTest {
         "zipf --keys 50 --rate 100",
         "hot-counter --rate 100 --timeout-ms 5000",
         "transfer --refs 20 --pattern hub --in-flight 8",
+        "put --keys 20 --pattern four --in-flight 8",
+        "put --keys 20 --pattern loop --in-flight 8",
         "channel --rate 100",
         "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
         SMALL_DISPATCH + " --mode async",

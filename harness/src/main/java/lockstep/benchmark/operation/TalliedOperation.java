@@ -29,6 +29,9 @@ abstract class TalliedOperation implements AuditedOperation {
   /** Reads how much the object {@code name} has changed since {@link #loadKey}. */
   abstract CompletableFuture<Long> readChange(Object client, String name);
 
+  /** Opens further objects for each of the clients that {@link #getClient} returns. */
+  void openHandles(List<Object> loadClients) {}
+
   final Object getClient(int clientIndex) {
     return loadClients.get(clientIndex);
   }
@@ -38,6 +41,7 @@ abstract class TalliedOperation implements AuditedOperation {
       throws InterruptedException, ExecutionException {
     this.clients = clients;
     this.loadClients = loadClients;
+    openHandles(loadClients);
     new Bulk<>(clients, context.log())
         .runShare(
             context.machines(),
