@@ -103,6 +103,14 @@ public sealed interface ServerMessage {
   record OriginHint(@Nullable BundleId bundleId, ObjectName key, int keyIndex)
       implements ServerMessage {}
 
+  /** A transaction or a read has reached another shard than its pool. It waits for no commit. */
+  @Tag(190)
+  record PoolHints(List<PoolHint> hints) implements ServerMessage {}
+
+  /** Answers a read that has reached neither the home nor the pool of its key. */
+  @Tag(191)
+  record ReadMoved(int shard, long readId) implements ServerMessage {}
+
   /** Answers {@link ClientMessage.Read}; {@code object} is null if the name is absent. */
   @Tag(8)
   record ReadReply(int shard, long readId, CommitReceipt receipt, @Nullable StoredObject object)

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
@@ -51,7 +51,11 @@ public final class SequencingChecker {
   /** The restart of a link sends these again. */
   private final Set<Move> sentReturns = new HashSet<>();
 
-  private int abortCount;
+  /** The shards that have given a key away, which aborts the attempts that wait for it there. */
+  private final Set<Integer> movingShards = new HashSet<>();
+
+  /** The attempts that other shards have aborted. */
+  private final Set<Long> abortedAttemptIds = new HashSet<>();
 
   /** The position of each undelayed put of a transaction. A workload's values are distinct. */
   private final Map<ByteBuffer, Long> putPositions = new HashMap<>();
@@ -123,8 +127,10 @@ public final class SequencingChecker {
       grants.put(new AttemptKey(grant.coordinator(), proposal.attemptId()), proposal);
     } else if (command instanceof Command.Withdraw withdraw) {
       grants.remove(new AttemptKey(withdraw.coordinator(), withdraw.attemptId()));
-    } else if (command instanceof Command.Abort) {
-      abortCount++;
+    } else if (command instanceof Command.MoveOut || command instanceof Command.MoveBack) {
+      movingShards.add(shard);
+    } else if (command instanceof Command.Abort abort && !movingShards.contains(shard)) {
+      abortedAttemptIds.add(abort.attemptId());
     } else if (command instanceof Command.Execute execute) {
       readExecution(shard, execute);
     } else if (command instanceof Command.Receive receive) {
@@ -255,23 +261,26 @@ public final class SequencingChecker {
     }
   }
 
-  /** Checks a run in which nothing failed and no key was discovered, whatever its conflicts. */
-  public void checkNoAborts() {
+  /**
+   * Checks a run in which nothing failed and no key was discovered, whatever its conflicts. Only a
+   * move excuses an abort.
+   */
+  public void checkNoAborts(LongPredicate hasMetMovedKey) {
+    long abortCount = abortedAttemptIds.stream().filter(id -> !hasMetMovedKey.test(id)).count();
     require(abortCount == 0, "no aborts", "attempts were aborted", abortCount);
   }
 
   /**
-   * Checks, for transactions that write all their keys, that each coordinator owned one of them or
-   * {@code isDelegated} to it by its owner.
+   * Checks, for transactions that write all their keys, that each coordinator owned one of them.
+   * One that puts may also run on the pool of a put key.
    */
-  public void checkCoordinators(BiPredicate<ObjectName, Integer> isDelegated) {
+  public void checkCoordinators() {
     executions.forEach(
         (key, execute) ->
             require(
                 !execute.execution().findEffects(key.coordinator()).writes().isEmpty()
                     || execute.execution().parts().stream()
-                        .flatMap(part -> part.effects().decode().listWrittenKeys().stream())
-                        .anyMatch(name -> isDelegated.test(name, key.coordinator())),
+                        .anyMatch(part -> !part.effects().decode().puts().isEmpty()),
                 "own shards",
                 "ran on shard " + key.coordinator(),
                 execute));

@@ -71,7 +71,7 @@ class ArchitectureTest {
 
   private static final List<String> LEADER_LAYERS =
       splitNames(
-          ". transaction.participant transaction.origin transaction.coordinator object channel topic watch move ordering session link term");
+          ". transaction.participant transaction.origin transaction.coordinator object channel topic watch routing move ordering session link term");
 
   private static final int MAX_CYCLE_CLASS_COUNT = 8;
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Latencies here are in virtual time, so they do not depend on the machine. */
 class ContentionTest {
@@ -17,9 +16,6 @@ class ContentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfers among many busy keys wait while those keys change their coordinator",
-      withExceptions = AssertionError.class)
   void skewedTransfersTakeUnderTenCommits() {
     assertThat(measureP99Millis("--commit-ms 15 --rates 2000,6000,6000,6000 --pattern ZIPF"))
         .isLessThan(10 * 15);
@@ -30,6 +26,12 @@ class ContentionTest {
   void transactionsThatPutCompleteAtALowRate(String pattern) {
     assertThat(measureP99Millis("--commit-ms 1 --rates 200,200 --pattern " + pattern))
         .isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUTS", "PUT_LOOP"})
+  void transactionsThatPutOnBusyChannelsTakeUnderTenCommits(String pattern) {
+    assertThat(measureP99Millis("--rates 1000,2000,2000 --pattern " + pattern)).isLessThan(10 * 5);
   }
 
   @Test

@@ -250,7 +250,7 @@ final class PlantedBugs {
         new PlantedBug(
             "shard 0 coordinates the transactions of all busy keys",
             "shard.leader.ordering.CoordinatorSelector",
-            "return match.coordinator();",
+            "return leadingKey.isPutKey() ? leadingKey.shard() : term.findOwner(leadingKey.name());",
             "return 0;",
             true),
         new PlantedBug(

@@ -17,6 +17,7 @@ import lockstep.peer.RestartProver;
 import lockstep.raft.Member;
 import lockstep.replica.ShardLoops;
 import lockstep.replica.context.NodeServices;
+import lockstep.shard.routing.KeyReport;
 import lockstep.storage.NodeStorage;
 import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
@@ -137,6 +138,11 @@ public final class ControlPlane implements PeerEvents {
     loop.execute(() -> failureDetector.broadcast(new ControlMessage.Routes(List.of(route))));
   }
 
+  /** Sends {@code report} of a leader on this node to the others. Thread-safe. */
+  public void publishKeys(KeyReport report) {
+    loop.execute(() -> failureDetector.broadcast(new ControlMessage.Keys(report)));
+  }
+
   @Override
   public RestartProver getProver() {
     return services.prover();
@@ -193,6 +199,8 @@ public final class ControlPlane implements PeerEvents {
   public void handleMessage(int sourceNodeId, ControlMessage message) {
     if (message instanceof ControlMessage.Routes routes) {
       handleRoutes(routes.routes());
+    } else if (message instanceof ControlMessage.Keys keys) {
+      services.keyTable().recordReport(keys.report(), loop.nanoTime());
     } else if (message instanceof ControlMessage.DescriptorChanged changed) {
       onDescriptor.accept(changed.descriptor());
     } else if (message instanceof ControlMessage.Load report) {

@@ -9,6 +9,7 @@ import lockstep.evaluation.StalledCalls;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
 import lockstep.peer.PeerHello.Boot;
+import lockstep.shard.routing.KeyReport;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ public sealed interface ControlMessage {
   /** A call that the sender can still abort blocks one of its loops, whose shards are silent. */
   @Tag(180)
   record LongCallRunning() implements ControlMessage {}
+
+  /** Busy keys of a shard that the sender leads. */
+  @Tag(190)
+  record Keys(KeyReport report) implements ControlMessage {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

@@ -5,6 +5,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
+import lockstep.shard.routing.KeyTable;
 
 /**
  * What a {@link ShardLeader} may do to the outside world.
@@ -69,6 +70,12 @@ public interface LeaderContext {
   MemoryBudget getMemory();
 
   TopicContext getTopicContext();
+
+  /** Returns the table that all leaders of this server share. */
+  KeyTable getKeyTable();
+
+  /** Returns the time that this server has spent on this shard, for hints only. */
+  long getBusyNanos();
 
   /** Returns whether the current input has kept the thread for so long that it should end. */
   boolean isInputOverdue();

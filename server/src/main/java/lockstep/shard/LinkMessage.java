@@ -13,8 +13,7 @@ import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
-import lockstep.shard.ordering.Affinity;
-import lockstep.shard.ordering.BusyKey;
+import lockstep.shard.routing.RouteBasis;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public sealed interface LinkMessage {
    * @param epoch the epoch of the link
    * @param clock see {@link lockstep.shard.ordering.RankClock}
    * @param turnChannels as in {@link Forward}
-   * @param affinity the strongest one among the attempt's keys, if several of them are busy
+   * @param basis why the sender coordinates the attempt
    * @param maxValueBytes the size of the values for which the coordinator has memory
    * @param canOmit whether a repeated grant may omit shared values, as the first does
    */
@@ -59,7 +58,7 @@ public sealed interface LinkMessage {
       long clock,
       Proposal proposal,
       List<ObjectName> turnChannels,
-      @Nullable Affinity affinity,
+      RouteBasis basis,
       long maxValueBytes,
       boolean canOmit)
       implements LinkMessage {}
@@ -107,7 +106,7 @@ public sealed interface LinkMessage {
    * @param forwardNumber tells this copy from the request's earlier ones
    * @param turnChannels the channels whose parked writes the transaction precedes
    * @param unadmittedPuts see {@link lockstep.protocol.Operation.Transact#unadmittedPuts}
-   * @param isRetry whether the transaction has been parked or declined, or must not be rerouted
+   * @param isRetry whether the transaction must not be rerouted for a busy key
    * @param canQueueOnStuckKey whether an attempt on one key keeps its rank if that is stuck
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    * @param allDeliveries those of the call if {@code footprint} lacks some, and otherwise empty
@@ -138,12 +137,9 @@ public sealed interface LinkMessage {
   @Tag(37)
   record PutsAppended(long attemptId) implements LinkMessage {}
 
-  /**
-   * Announces busy keys of the sender's shard, or all that it knows. It is a hint, and waits for no
-   * commit.
-   */
-  @Tag(38)
-  record BusyKeys(List<BusyKey> keys, boolean isWholeTable) implements LinkMessage {}
+  /** The last run of a forwarded call has used other names than it came with. It is a hint. */
+  @Tag(191)
+  record UsedNames(RequestId request, Footprint names) implements LinkMessage {}
 
   /**
    * Asks for a {@link ProbeReply} once no key of {@code footprint} is stuck and {@code fullChannel}

@@ -127,20 +127,17 @@ class HotKeyTest {
   }
 
   @Test
-  void keyFollowsHeavierKeyOnlyToAShardOfItsTransaction() {
+  void busiestKeyDecidesAmongKeysThatAreRarelyUsedTogether() {
     heatKeys(20, hot);
-    heatKeys(5, partner, hot);
-    heatKeys(5, partner, hot);
-    ObjectName neighbor = fixture.createName("neighbor", 3);
-    assertThat(findForwardTargets(() -> client.append("", cold, partner, neighbor)))
-        .containsExactly(3);
+    heatKeys(5, partner);
+    assertThat(findForwardTargets(() -> client.append("a", cold, partner, hot))).containsExactly(3);
     assertThat(findForwardTargets(() -> client.append("a", cold, partner))).containsExactly(2);
     assertThat(findForwardTargets(() -> clients.get(2).append("b", partner))).isEmpty();
 
     fixture.shards.get(3).isDown = true;
     long sequence = client.append("c", cold, partner);
     fixture.settle();
-    assertThat(client.getReturned(sequence)).isEqualTo("abc");
+    assertThat(client.getReturned(sequence)).isEqualTo("aabc");
     fixture.failOver(3);
   }
 
@@ -231,7 +228,7 @@ class HotKeyTest {
   }
 
   @Test
-  void unpredictedPutDelaysNoOtherTransactionAndIsThenPredicted() {
+  void unpredictedPutDelaysNoOtherTransaction() {
     ObjectName channel = fixture.createName("events", 1);
     client.call(
         new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.SLIDING, 10)));
@@ -250,6 +247,6 @@ class HotKeyTest {
       sender.send(putInBranch);
     }
     assertThat(fixture.countCommitsUntil(sender.unanswered::isEmpty)).isEqualTo(3);
-    assertThat(fixture.evaluator.runCount).as("two runs only discover the channel").isEqualTo(53);
+    assertThat(fixture.evaluator.runCount).as("each call discovers the channel").isEqualTo(2 * 51);
   }
 }

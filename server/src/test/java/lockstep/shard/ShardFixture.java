@@ -16,6 +16,7 @@ import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.machine.ShardStateMachineFactory;
+import lockstep.shard.routing.KeyReport;
 import lockstep.wire.Codec;
 
 /** Shards on an in-memory network, with a manual clock. */
@@ -40,6 +41,8 @@ final class ShardFixture {
   private final List<TestClient> clients = new ArrayList<>();
   private Predicate<Envelope> holdCondition = envelope -> false;
   private final Duration tickInterval;
+  final List<KeyReport> keyReports = new ArrayList<>();
+
   boolean reconnectsDetachedClients;
   long nowNanos;
 
@@ -79,6 +82,16 @@ final class ShardFixture {
         new Envelope(source, target, MESSAGE_CODEC.decode(MESSAGE_CODEC.encode(message)));
     sentMessages.add(envelope);
     (holdCondition.test(envelope) ? heldMessages : messagesInFlight).add(envelope);
+  }
+
+  /** Gives {@code report} to the servers of the other shards that are not down, at once. */
+  void broadcastReport(KeyReport report) {
+    keyReports.add(report);
+    for (int index = 0; index < shards.size(); index++) {
+      if (index != report.shard() && !shards.get(index).isDown) {
+        shards.get(index).keyTable.recordReport(report, nowNanos);
+      }
+    }
   }
 
   /** Delays the messages that are sent from now on and satisfy {@code condition}. */
@@ -189,18 +202,20 @@ final class ShardFixture {
     advanceTime(Duration.ofSeconds(2));
     for (TestShard shard : shards) {
       assertThat(shard.getStatistics().pendingTransactionCount()).isZero();
-      assertThat(shard.getStatistics().outboxMessageCount()).isZero();
     }
-    if (findMessages(LinkMessage.BusyKeys.class).stream()
-        .anyMatch(message -> !message.keys().isEmpty())) {
+    if (!keyReports.isEmpty()) {
+      // Busy keys cool, and moved keys return home.
       advanceTime(Duration.ofSeconds(15));
     }
+    for (TestShard shard : shards) {
+      assertThat(shard.getStatistics().outboxMessageCount()).isZero();
+    }
     List<Long> lastIndexes = shards.stream().map(shard -> shard.lastIndex).toList();
-    int messageCount = sentMessages.size();
+    int messageCount = sentMessages.size() + keyReports.size();
     advanceTime(Duration.ofSeconds(1));
     assertThat(shards.stream().map(shard -> shard.lastIndex))
         .containsExactlyElementsOf(lastIndexes);
-    assertThat(sentMessages.size()).isEqualTo(messageCount);
+    assertThat(sentMessages.size() + keyReports.size()).isEqualTo(messageCount);
     checkReplicas();
   }
 }

@@ -16,6 +16,7 @@ import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
+import lockstep.shard.routing.KeyTable;
 import lockstep.storage.TopicBlock;
 import lockstep.wire.FormatVersion;
 
@@ -43,6 +44,10 @@ final class TestShard implements LeaderContext {
   boolean isDown;
 
   boolean isEveryCallSlow;
+  long busyNanos;
+
+  /** Each shard has a server of its own. */
+  final KeyTable keyTable;
 
   /** The test runs these. */
   final ArrayDeque<Runnable> slowCalls = new ArrayDeque<>();
@@ -51,6 +56,7 @@ final class TestShard implements LeaderContext {
     this.fixture = fixture;
     this.index = index;
     topicFiles = new TestTopicFiles(fixture, this::takeSealedBlocks);
+    keyTable = new KeyTable(fixture::broadcastReport);
     follower = fixture.factory.createEmpty(index, fixture.shardCount);
     failOver();
   }
@@ -243,6 +249,16 @@ final class TestShard implements LeaderContext {
   @Override
   public void executeSlowCall(Runnable task) {
     slowCalls.addLast(task);
+  }
+
+  @Override
+  public KeyTable getKeyTable() {
+    return keyTable;
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
   }
 
   @Override

@@ -16,7 +16,6 @@ import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 loses its majority, and transactions on shards 1 and 2 may not need it. */
 class UnrelatedOutageTest {
@@ -126,9 +125,6 @@ class UnrelatedOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a lost coordinator blocks a channel that only earlier calls of its function used",
-      withExceptions = AssertionError.class)
   void channelOfEarlierCallsStaysUsable() {
     ObjectName lostChannel = createChannel(0);
     ObjectName channel = createChannel(1);

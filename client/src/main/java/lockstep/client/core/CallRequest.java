@@ -28,7 +28,7 @@ final class CallRequest extends Request {
   final boolean failsFast;
 
   /** Whether the transaction may not need the shard of any one of its keys. */
-  final boolean canUseAnyOrigin;
+  private final boolean canUseAnyOrigin;
 
   private final Router router;
   private final @Nullable Bundle bundle;
@@ -59,13 +59,7 @@ final class CallRequest extends Request {
     this.bundle = bundle == null || bundleId == null ? null : new Bundle(bundleId, bundle);
     failsFast = handler.failsFast();
     canUseAnyOrigin = transact.keys().size() != 1 || handler.areKeysPredicted();
-    boolean usesDefaultShard =
-        transact.keys().isEmpty()
-            && transact.putChannels().isEmpty()
-            && transact.deliveries().isEmpty();
-    // A probe delays the error of a fail-fast transaction, which leaves only a default shard.
-    remainingRedirectCount =
-        handler.areKeysPredicted() && (!failsFast || usesDefaultShard) ? MAX_REDIRECT_COUNT : 0;
+    remainingRedirectCount = handler.areKeysPredicted() ? MAX_REDIRECT_COUNT : 0;
   }
 
   private Operation.Transact getTransact() {
@@ -139,6 +133,11 @@ final class CallRequest extends Request {
         getTransact().listAllDeliveries().stream().anyMatch(id -> id.channel().equals(channel));
     commands.scheduler.registerDeadline(getDeadline());
     puts.followPuts(channel, canRequeue, action);
+  }
+
+  /** Returns whether another shard than {@code origin}, which has an outage, may serve it. */
+  boolean canLeaveOrigin(ShardClient origin) {
+    return canUseAnyOrigin || !origin.equals(router.selectOrigin(getTransact()));
   }
 
   /** Submits this unsent transaction to the best shard, unless it has ended. */
@@ -222,6 +221,7 @@ final class CallRequest extends Request {
           commands,
           router,
           shardIndex,
+          failsFast,
           getDeadline(),
           hasAnswered -> resubmitAfterProbe(shard, hasAnswered));
     }
@@ -235,7 +235,8 @@ final class CallRequest extends Request {
     } else if (getDeadline() <= commands.scheduler.getTime()) {
       fail(RequestFailure.createUnavailable(shard.describeTimeout(this)));
     } else {
-      remainingRedirectCount = hasAnswered ? remainingRedirectCount - 1 : 0;
+      // Without an answer the origin is asked again, because either may reach the shard first.
+      remainingRedirectCount -= hasAnswered ? 1 : 0;
       redirectTarget = hasAnswered ? shard : null;
       commands.scheduler.registerDeadline(getDeadline());
       submitToShard();

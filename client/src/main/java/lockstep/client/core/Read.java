@@ -9,7 +9,7 @@ import lockstep.protocol.ServerMessage;
 /** A linearizable read. */
 final class Read extends Query {
   private final ReadHandler handler;
-  private final ObjectName name;
+  final ObjectName name;
 
   Read(CommandQueue commands, ObjectName name, long timeoutNanos, ReadHandler handler) {
     super(commands, timeoutNanos, handler);
@@ -19,7 +19,7 @@ final class Read extends Query {
 
   @Override
   ShardClient selectShard(Router router) {
-    return router.getShard(name);
+    return router.selectReadShard(name);
   }
 
   @Override

@@ -13,12 +13,14 @@ import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.PoolHint;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardMap;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Address;
 import lockstep.transport.Network;
 import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** Directs operations and server messages to their shards. */
 final class Router implements ConnectionPool.Listener {
@@ -26,6 +28,7 @@ final class Router implements ConnectionPool.Listener {
   private final RandomGenerator random;
   private final Runnable progressListener;
   private final OriginHints originHints = new OriginHints();
+  private final PoolCache poolCache = new PoolCache();
   final ConnectionPool pool;
 
   /** Empty until a server has described the cluster. */
@@ -105,13 +108,39 @@ final class Router implements ConnectionPool.Listener {
     }
   }
 
+  /** A watched key is read at its home, where the reply follows the events. */
+  ShardClient selectReadShard(ObjectName name) {
+    ShardClient home = getShard(name);
+    ShardClient keyPool = findUsablePool(poolCache.findPool(name));
+    if (keyPool == null) {
+      return home;
+    }
+    ShardSession session = home.findSession();
+    return session != null && session.watches.isWatching(name) ? home : keyPool;
+  }
+
+  /** Sends {@code read} to the home of its key, because its pool lacks that or has an outage. */
+  void redirectRead(Read read) {
+    poolCache.removeObject(read.name);
+    read.start(this);
+  }
+
+  private @Nullable ShardClient findUsablePool(int index) {
+    ShardClient shard = index == PoolCache.NO_POOL ? null : shards.get(index);
+    return shard != null && shard.isReachable() && !shard.hasOutage() ? shard : null;
+  }
+
   /**
-   * A channel's shard gets the request only if no atom or ref is predicted: it is a hot spot
-   * already.
+   * The ordered calls on a key all go to its home, which keeps their order across moves. A
+   * channel's shard gets the request only if no atom or ref is predicted: it is a hot spot already.
    */
   ShardClient selectOrigin(Operation.Transact transact) {
     List<ObjectName> keys = transact.keys();
-    if (!keys.isEmpty()) {
+    ShardClient keyPool =
+        transact.isOrdered() ? null : findUsablePool(poolCache.findPool(transact));
+    if (keyPool != null) {
+      return keyPool;
+    } else if (!keys.isEmpty()) {
       ShardClient hinted = getShard(originHints.selectKey(transact.call().bundleId(), keys));
       return hinted.isReachable() ? hinted : getShard(keys.get(0));
     } else if (!transact.putChannels().isEmpty()) {
@@ -143,13 +172,17 @@ final class Router implements ConnectionPool.Listener {
     return selectDefaultShard();
   }
 
-  /** Moves the transactions that have not been sent away from the shards with an outage. */
+  /** Moves unsent transactions, and the reads of a pool, away from the shards with an outage. */
   void rerouteTransactions() {
     for (ShardClient shard : shards) {
+      if (!shard.hasOutage() || isClosing) {
+        continue;
+      }
+      shard.removeReads(read -> !shard.equals(getShard(read.name))).forEach(this::redirectRead);
       ShardSession session = shard.findSession();
-      if (session != null && shard.hasOutage() && !isClosing) {
+      if (session != null) {
         for (CallRequest request : session.listUnsentCalls()) {
-          if (request.canUseAnyOrigin && request.isUnsent()) {
+          if (request.isUnsent() && request.canLeaveOrigin(shard)) {
             request.leaveHolder();
             request.submitToShard();
           }
@@ -208,6 +241,17 @@ final class Router implements ConnectionPool.Listener {
       shard.connect();
     } else if (message instanceof ServerMessage.OriginHint hint) {
       originHints.recordHint(hint);
+    } else if (message instanceof ServerMessage.PoolHints hints) {
+      for (PoolHint hint : hints.hints()) {
+        if (hint.pool() != null) {
+          getCheckedShard(hint.pool());
+        }
+        poolCache.recordHint(hint);
+      }
+    } else if (message instanceof ServerMessage.ReadMoved moved) {
+      if (getCheckedShard(moved.shard()).removeRead(moved.readId()) instanceof Read read) {
+        redirectRead(read);
+      }
     } else if (message instanceof ServerMessage.NotLeader refusal) {
       getCheckedShard(refusal.shard()).handleRefusal(source);
     } else if (message instanceof ServerMessage.ClusterView view) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import lockstep.client.connection.ConnectionPool;
 import lockstep.client.connection.ServerConnection;
@@ -381,11 +382,27 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   void failRead(long readId, RequestFailure failure) {
-    Query read = unansweredReads.remove(readId);
+    Query read = removeRead(readId);
     if (read != null) {
       read.fail(failure);
-      sendWaitingReads();
     }
+  }
+
+  @Nullable Query removeRead(long readId) {
+    Query read = unansweredReads.remove(readId);
+    sendWaitingReads();
+    return read;
+  }
+
+  /** Removes and returns the reads that satisfy {@code condition}. Late replies are ignored. */
+  List<Read> removeReads(Predicate<Read> condition) {
+    List<Read> removed = new ArrayList<>();
+    Predicate<Query> remover =
+        query -> query instanceof Read read && condition.test(read) && removed.add(read);
+    unansweredReads.values().removeIf(remover);
+    waitingReads.removeIf(remover);
+    sendWaitingReads();
+    return removed;
   }
 
   /** Tries again after a delay, because other sessions may end. */

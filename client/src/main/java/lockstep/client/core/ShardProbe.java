@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardProbe implements ReadHandler {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final boolean failsFast;
   private final Consumer<Boolean> callback;
 
-  private ShardProbe(Consumer<Boolean> callback) {
+  private ShardProbe(boolean failsFast, Consumer<Boolean> callback) {
+    this.failsFast = failsFast;
     this.callback = callback;
   }
 
@@ -24,6 +26,7 @@ final class ShardProbe implements ReadHandler {
       CommandQueue commands,
       Router router,
       int shardIndex,
+      boolean failsFast,
       long deadline,
       Consumer<Boolean> callback) {
     ObjectName name =
@@ -32,7 +35,7 @@ final class ShardProbe implements ReadHandler {
             .filter(candidate -> router.getShard(candidate).index == shardIndex)
             .findFirst()
             .orElseThrow();
-    Read read = new Read(commands, name, TIMEOUT_NANOS, new ShardProbe(callback));
+    Read read = new Read(commands, name, TIMEOUT_NANOS, new ShardProbe(failsFast, callback));
     read.setDeadline(
         commands.scheduler, Math.min(deadline, commands.scheduler.getTime() + TIMEOUT_NANOS));
     read.start(router);
@@ -40,7 +43,7 @@ final class ShardProbe implements ReadHandler {
 
   @Override
   public boolean failsFast() {
-    return true;
+    return failsFast;
   }
 
   @Override

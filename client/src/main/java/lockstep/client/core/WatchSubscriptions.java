@@ -88,6 +88,10 @@ final class WatchSubscriptions {
     subscription.sendNextRequest();
   }
 
+  boolean isWatching(ObjectName name) {
+    return subscriptions.containsKey(name);
+  }
+
   void addBarrier(WatchBarrier barrier) {
     Subscription subscription = subscriptions.computeIfAbsent(barrier.name, Subscription::new);
     subscription.barriers.add(barrier);

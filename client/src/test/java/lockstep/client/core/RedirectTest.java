@@ -19,7 +19,6 @@ import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The origin of a transaction cannot reach the shard that it needs. */
 class RedirectTest {
@@ -86,9 +85,6 @@ class RedirectTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a fail-fast transaction with a predicted name is refused, not redirected",
-      withExceptions = AssertionError.class)
   void failFastTransactionLeavesTheShardOfAPredictedName() {
     handler.failsFast = true;
     checkRedirectOfPrediction("key");
@@ -113,13 +109,24 @@ class RedirectTest {
   }
 
   @Test
-  void transactionWaitsAtItsOriginForASilentShard() {
+  void originIsAskedAgainWhileTheShardIsSilent() {
+    submitAndRefuse(false, 30);
+    for (int round = 0; round < 3; round++) {
+      cluster.advanceMillis(2200);
+      List<ClientMessage.Request> requests = leader.drainRequests();
+      assertThat(requests).singleElement().matches(request -> request.shard() != neededShard);
+      refuseRequest(requests.get(0));
+    }
+  }
+
+  @Test
+  void transactionMovesToAShardThatAnswersOnlyALaterProbe() {
     submitAndRefuse(false, 30);
     cluster.advanceMillis(3000);
-    assertThat(leader.drainRequests())
-        .singleElement()
-        .matches(request -> request.shard() != neededShard && !request.failsFast());
-    assertThat(handler.events).isEmpty();
+    refuseRequest(leader.drainRequests().get(0));
+    assertThat(leader.drain()).hasAtLeastOneElementOfType(ClientMessage.Read.class);
+    leader.send(new ServerMessage.ReadReply(neededShard, 2, CommitReceipt.NONE, null));
+    assertThat(acceptRequest().shard()).isEqualTo(neededShard);
   }
 
   @Test

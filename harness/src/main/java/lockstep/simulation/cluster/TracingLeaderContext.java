@@ -10,6 +10,7 @@ import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ReceiptStatus;
 import lockstep.shard.TopicContext;
+import lockstep.shard.routing.KeyTable;
 import lockstep.simulation.environment.Scheduler;
 
 /** Traces the outputs of a leader when it computes them, which is before they are released. */
@@ -107,6 +108,16 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   @Override
   public void execute(Runnable task) {
     delegate.execute(task);
+  }
+
+  @Override
+  public KeyTable getKeyTable() {
+    return delegate.getKeyTable();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return delegate.getBusyNanos();
   }
 
   @Override

@@ -198,7 +198,7 @@ final class ContentionRun {
     }
   }
 
-  /** Checks the logs of a checked run. Only a change of leader excuses an abort here. */
+  /** Checks the logs of a checked run. Only a change of leader or a move excuses an abort here. */
   void checkLogs() {
     SequencingChecker checker =
         cluster.compareReplicas(
@@ -209,9 +209,9 @@ final class ContentionRun {
                         && status.areReplicasCurrent()
                         && status.sumStatistic(ShardStatistics::pendingTransactionCount) == 0
                         && status.sumStatistic(ShardStatistics::outboxMessageCount) == 0));
-    checker.checkCoordinators(cluster.getLeaderActivity()::isDelegated);
+    checker.checkCoordinators();
     if (cluster.getLeaderActivity().getTermCount() == initialTermCount) {
-      checker.checkNoAborts();
+      checker.checkNoAborts(cluster.getLeaderActivity()::hasMetMovedKey);
     }
   }
 

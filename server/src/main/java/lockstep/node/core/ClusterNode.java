@@ -31,6 +31,7 @@ import lockstep.replica.wal.RecoveredShard;
 import lockstep.replica.wal.SeedSnapshot;
 import lockstep.resource.DiskThresholds;
 import lockstep.resource.WriteAdmission;
+import lockstep.shard.routing.KeyTable;
 import lockstep.storage.NodeStorage;
 import lockstep.transport.Connection;
 import lockstep.transport.MessageSender;
@@ -79,6 +80,7 @@ public final class ClusterNode {
             routes,
             new ShardReachability(directory, routes),
             route -> getControl().publishRoute(route),
+            new KeyTable(report -> getControl().publishKeys(report)),
             storage.getWal(),
             storage.getSnapshots(),
             storage.getSegments(),

@@ -16,6 +16,7 @@ import lockstep.peer.ShardReachability;
 import lockstep.raft.EntryId;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.StateMachineFactory;
+import lockstep.shard.routing.KeyTable;
 import lockstep.storage.SegmentStore;
 import lockstep.storage.SnapshotStore;
 import lockstep.storage.UnchosenFiles;
@@ -39,6 +40,7 @@ public record NodeServices(
     RoutingTable routes,
     ShardReachability reachability,
     Consumer<Route> routePublisher,
+    KeyTable keyTable,
     WriteAheadLog wal,
     SnapshotStore snapshots,
     SegmentStore segments,

@@ -37,6 +37,7 @@ import lockstep.shard.StateMachine;
 import lockstep.shard.TopicContext;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.routing.KeyTable;
 import lockstep.time.TimerQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -386,6 +387,16 @@ public final class Leadership implements LeaderContext {
   @Override
   public boolean isShardReachable(int otherShard) {
     return otherShard == shard || context.getServices().reachability().isReachable(otherShard);
+  }
+
+  @Override
+  public KeyTable getKeyTable() {
+    return context.getServices().keyTable();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return context.getMeter().getBusyNanos(shard);
   }
 
   @Override

@@ -28,6 +28,7 @@ import lockstep.shard.leader.object.ReadResponder;
 import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
+import lockstep.shard.leader.routing.KeyPlacer;
 import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.SessionExpiry;
 import lockstep.shard.leader.session.SessionGateway;
@@ -61,6 +62,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final GrantedKeys grantedKeys;
   private final CoordinatorSelector selector;
   private final KeyMover mover;
+  private final KeyPlacer placer;
   private final WatchStreams watches;
   private final DelayTimer delayTimer;
   private final ChannelChanges channelChanges;
@@ -91,7 +93,7 @@ public final class LeaderDispatcher implements ShardLeader {
     clock = new RankClock(state.shard, state.claims.getHighestPosition(), context.nanoTime());
     KeyScheduler scheduler = new KeyScheduler(term::scheduleTask);
     grantedKeys = new GrantedKeys(term, scheduler);
-    selector = new CoordinatorSelector(term, state.claims, clock);
+    selector = new CoordinatorSelector(term);
 
     Barriers barriers = new Barriers(term, clock, scheduler);
     CopyRefresher refresher = new CopyRefresher(term, state.movedKeys, state.watches);
@@ -105,6 +107,7 @@ public final class LeaderDispatcher implements ShardLeader {
             grantedKeys,
             barriers,
             refresher);
+    placer = new KeyPlacer(term, selector.loads, mover);
     watches = new WatchStreams(term, state.sessions, state.objects, state.watches, gateway);
     WatchOperations watchOperations =
         new WatchOperations(
@@ -150,6 +153,7 @@ public final class LeaderDispatcher implements ShardLeader {
             state.claims,
             evaluator,
             keySampler,
+            selector,
             scheduler,
             remoteObjects,
             withheldResults);
@@ -190,6 +194,7 @@ public final class LeaderDispatcher implements ShardLeader {
     state.links.setListener(transport);
     state.heldPuts.setListener(withheldResults);
     scheduler.setListener(grantedKeys);
+    mover.setListener(placer);
     probeResponder.setLocalOrigin(origin);
     term.executeInput(this::startTerm);
   }
@@ -215,6 +220,7 @@ public final class LeaderDispatcher implements ShardLeader {
       probeResponder.resetTurnCounts();
       participant.start();
       mover.start();
+      placer.start();
       withheldResults.start();
     }
   }
@@ -266,9 +272,8 @@ public final class LeaderDispatcher implements ShardLeader {
       transport.handleAcknowledgement(source, acknowledgement);
     } else if (message instanceof LinkMessage.PutsAppended appended) {
       withheldResults.handleAppended(source, appended.attemptId());
-    } else if (message instanceof LinkMessage.BusyKeys busyKeys) {
-      selector.handleBusyKeys(busyKeys);
-      origin.resumeDispatch();
+    } else if (message instanceof LinkMessage.UsedNames used) {
+      origin.handleUsedNames(used);
     } else if (message instanceof LinkMessage.Refused refused) {
       coordinator.handleRefused(refused.attemptId());
     } else if (message instanceof LinkMessage.Moved moved) {
@@ -306,7 +311,7 @@ public final class LeaderDispatcher implements ShardLeader {
     startTerm();
     if (shard != state.shard) {
       transport.handleReset(shard);
-      selector.handleReset(shard);
+
       origin.expediteProbes();
       retransmitter.handleReset(shard);
     }
@@ -327,6 +332,7 @@ public final class LeaderDispatcher implements ShardLeader {
     watches.handleTick();
     reads.handleTick();
     mover.handleTick();
+    placer.handleTick();
 
     transport.handleTick();
     remoteObjects.forgetAcknowledgedWrites();

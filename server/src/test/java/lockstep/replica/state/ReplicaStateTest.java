@@ -119,6 +119,7 @@ class ReplicaStateTest {
             null,
             null,
             null,
+            null,
             wal,
             null,
             new SegmentStore(null, 1),

@@ -266,7 +266,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
   /** Returns whether {@code message} belongs to another epoch of the link, and must be dropped. */
   public boolean isFromOtherEpoch(int source, LinkMessage message) {
     Link link = linkTable.getLink(source);
-    if (link.isRestarting() && !(message instanceof LinkMessage.BusyKeys)) {
+    if (link.isRestarting()) {
       activateLink(source);
     }
     if (message instanceof LinkMessage.Deliver deliver) {

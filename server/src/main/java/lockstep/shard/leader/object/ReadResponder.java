@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.PoolHint;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
@@ -119,11 +120,20 @@ public final class ReadResponder {
       startScan(client, scan);
     } else if (read instanceof ClientMessage.Read single) {
       if (refresher.isAway(single.name())) {
+        sendPoolHint(client, single.name());
         long number = refresher.getNextRefreshNumber();
         awaitRefresh(client, read, single.name(), number, () -> answerAfterGrants(client, single));
       } else {
         answerAfterGrants(client, single);
       }
+    }
+  }
+
+  private void sendPoolHint(ClientEndpoint client, ObjectName name) {
+    int owner = term.findOwner(name);
+    if (owner != term.shard) {
+      term.context.sendToClientImmediately(
+          client, new ServerMessage.PoolHints(List.of(new PoolHint(name, false, owner))));
     }
   }
 
@@ -292,6 +302,11 @@ public final class ReadResponder {
   }
 
   private void answerRead(ClientEndpoint client, ClientMessage.Read read) {
+    if (!term.isLocal(read.name()) && !term.ownsKey(read.name())) {
+      term.context.sendToClientImmediately(
+          client, new ServerMessage.ReadMoved(term.shard, read.readId()));
+      return;
+    }
     StoredObject object = objectTable.findObject(read.name());
     term.context.sendToClient(
         client,

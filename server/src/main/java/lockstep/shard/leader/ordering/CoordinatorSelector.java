@@ -1,66 +1,54 @@
 package lockstep.shard.leader.ordering;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
+import lockstep.evaluation.Evaluation;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
-import lockstep.shard.ordering.Affinity;
-import lockstep.shard.ordering.BusyKey;
-import lockstep.shard.ordering.BusyKeyTable;
-import lockstep.shard.ordering.KeyLoadTracker;
-import lockstep.shard.ordering.RankClock;
 import lockstep.shard.ordering.Ticket;
-import lockstep.shard.transaction.ClaimTable;
+import lockstep.shard.routing.BusyKey;
+import lockstep.shard.routing.KeyLoad;
+import lockstep.shard.routing.KeyLoadTracker;
+import lockstep.shard.routing.KeyMatch;
+import lockstep.shard.routing.KeyReport;
+import lockstep.shard.routing.RouteBasis;
 import org.jspecify.annotations.Nullable;
 
-/** Exchanges busy keys with the other shards, and chooses the coordinators of transactions. */
+/** Chooses the coordinators of transactions, and counts the attempts on this shard's keys. */
 public final class CoordinatorSelector {
-  /** Ranks in the queue of a key from which its affinity is announced at once. */
+  /** Ranks in the queue of a key from which it is announced at once. */
   private static final int CONGESTED_RANK_COUNT = 3;
 
-  private static final int TABLE_SENDER_COUNT = 4;
-  private static final long TABLE_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_CONGESTIONS_PER_TICK = 4;
+
+  public final KeyLoadTracker loads;
 
   private final Term term;
-  private final RankClock clock;
-  private final KeyLoadTracker loads;
-  private final BusyKeyTable table = new BusyKeyTable();
   private final IntPredicate isReachable;
+  private int congestionCount;
 
-  private boolean isAwaitingTable;
-
-  public CoordinatorSelector(Term term, ClaimTable claimTable, RankClock clock) {
+  public CoordinatorSelector(Term term) {
     this.term = term;
-    this.clock = clock;
-    loads = new KeyLoadTracker(term.shard, term.shardMap.shardCount(), term.context.nanoTime());
-    term.timers.schedulePeriodically(
-        KeyLoadTracker.REFRESH_INTERVAL_NANOS, () -> table.removeExpired(term.context.nanoTime()));
+    loads = new KeyLoadTracker(term.shard, term.shardMap.shardCount());
     isReachable = term.context::isShardReachable;
-    term.timers.createTimer(() -> isAwaitingTable = false).schedule(TABLE_TIMEOUT_NANOS);
-    isAwaitingTable = claimTable.getHighestPosition() > 0 && term.shardMap.shardCount() > 1;
   }
 
-  /** Returns whether this new leader would misroute the backlog of its failover. */
-  public boolean isAwaitingTable() {
-    return isAwaitingTable;
-  }
-
-  /** A transaction on one key stays with that key, which keeps a session's writes in order. */
-  public BusyKeyTable.@Nullable Match findMatch(Footprint footprint) {
+  /** A transaction on one name matches nothing, and so runs on the owner of that name. */
+  public KeyMatch findMatch(Footprint footprint) {
     return footprint.countNames() > 1
-        ? table.findMatch(footprint.listKeysAndChannels(), term.shardMap, isReachable)
-        : null;
+        ? term.keyTable.findMatch(footprint, isReachable)
+        : KeyMatch.NONE;
   }
 
   /**
    * Returns the shard that {@code match} names, or else one that owns part of {@code footprint}.
    */
-  public int selectCoordinator(Footprint footprint, BusyKeyTable.@Nullable Match match) {
-    if (match != null) {
-      return match.coordinator();
+  public int selectCoordinator(Footprint footprint, KeyMatch match) {
+    BusyKey leadingKey = match.leadingKey();
+    if (leadingKey != null) {
+      return leadingKey.isPutKey() ? leadingKey.shard() : term.findOwner(leadingKey.name());
     }
     // The shard of a channel is a hot spot already.
     List<ObjectName> names =
@@ -82,28 +70,36 @@ public final class CoordinatorSelector {
     return footprint.keys().isEmpty() ? term.shardMap.getOwner(name) : term.findOwner(name);
   }
 
-  /** Tells {@code source} the owners of those {@code keys} that it wrongly expects here. */
+  /** Tells {@code source} the owners of those {@code keys} that are not here. */
   public void reportMovedKeys(int source, List<ObjectName> keys) {
     for (ObjectName key : keys) {
-      int owner = term.findRecordedOwner(key);
-      if (owner >= 0 && owner != term.shard) {
+      int owner = term.findOwner(key);
+      if (owner != term.shard) {
         term.context.sendToShardImmediately(
             source, new LinkMessage.Moved(LinkMessage.Moved.NO_ATTEMPT, key, owner));
       }
     }
   }
 
-  /** Counts an attempt on {@code keys} of this shard. */
-  public void countAttempt(List<ObjectName> keys, @Nullable Affinity affinity) {
-    for (int index = 0; index < keys.size(); index++) {
-      loads.countAttempt(keys.get(index), affinity);
-    }
+  /** Counts an attempt of {@code coordinator} on {@code part}, which is on this shard. */
+  public void countAttempt(Footprint part, RouteBasis basis, int coordinator) {
+    loads.countAttempt(part, basis, coordinator);
   }
 
-  /** Counts an attempt that this shard coordinates, whose keys have {@code match}. */
-  public void countCoordination(BusyKeyTable.@Nullable Match match) {
-    if (match != null && match.coordinator() == term.shard) {
-      loads.countCoordination();
+  /**
+   * Counts a transaction that has needed no attempt because its keys are pooled here. Otherwise
+   * they would look idle, and return home.
+   */
+  public void countLocalRun(List<ObjectName> keys, List<Evaluation.Put> puts) {
+    if (keys.size() + puts.size() < 2) {
+      return;
+    }
+    List<ObjectName> channels =
+        puts.isEmpty() ? List.of() : puts.stream().map(Evaluation.Put::channel).distinct().toList();
+    Footprint used = new Footprint(keys, List.of(), channels);
+    KeyMatch match = findMatch(used);
+    if (match.leadingKey() != null && match.leadingKey().isPooled()) {
+      loads.countAttempt(used, match.basis(), term.shard);
     }
   }
 
@@ -111,59 +107,28 @@ public final class CoordinatorSelector {
     loads.recordGrantDuration(durationNanos);
   }
 
-  /**
-   * Announces those of {@code keys}, the keys of the waiting {@code ticket}, that are congested.
-   */
-  public void checkCongestion(Ticket ticket, List<ObjectName> keys) {
-    for (int index = 0; index < keys.size(); index++) {
-      BusyKey key =
-          ticket.countWaitingRanks(index) < CONGESTED_RANK_COUNT
-              ? null
-              : loads.handleCongestion(keys.get(index), clock.getReading(term.context.nanoTime()));
-      if (key != null) {
-        announceKeys(List.of(key));
+  /** Announces the congested keys of {@code part}, for which {@code ticket} waits. */
+  public void checkCongestion(Ticket ticket, Footprint part) {
+    List<ObjectName> names = part.listKeysAndChannels();
+    for (int index = 0; index < names.size(); index++) {
+      if (ticket.countWaitingRanks(index) >= CONGESTED_RANK_COUNT) {
+        announceCongestedKey(loads.findLoad(names.get(index), index >= part.keys().size()));
       }
     }
   }
 
-  public void handleBusyKeys(LinkMessage.BusyKeys message) {
-    table.recordKeys(message.keys(), term.context.nanoTime());
-    isAwaitingTable &= !message.isWholeTable();
-    for (BusyKey key : message.isWholeTable() ? message.keys() : List.<BusyKey>of()) {
-      if (term.isLocal(key.name())) {
-        loads.inheritKey(key);
-      }
-    }
-  }
-
-  /** Sends the whole table to a new leader of {@code shard}, if this is one of the next shards. */
-  public void handleReset(int shard) {
-    if (Math.floorMod(term.shard - shard, term.shardMap.shardCount()) <= TABLE_SENDER_COUNT) {
-      term.context.sendToShardImmediately(shard, new LinkMessage.BusyKeys(table.copyKeys(), true));
+  private void announceCongestedKey(@Nullable KeyLoad load) {
+    if (load != null
+        && load.getAnnounced() == null
+        && KeyLoadTracker.isSignificant(load)
+        && congestionCount++ < MAX_CONGESTIONS_PER_TICK) {
+      BusyKey key = load.announceKey(term.shard, /* isPooled= */ false);
+      term.keyTable.announceReport(
+          new KeyReport(term.shard, List.of(key), null), term.context.nanoTime());
     }
   }
 
   public void handleTick() {
-    long nowNanos = term.context.nanoTime();
-
-    List<BusyKey> keys =
-        loads.update(
-            nowNanos,
-            clock.getReading(nowNanos),
-            term.context.getCommitLatencyNanos(),
-            isReachable);
-    if (!keys.isEmpty()) {
-      announceKeys(keys);
-    }
-  }
-
-  private void announceKeys(List<BusyKey> keys) {
-    LinkMessage.BusyKeys message = new LinkMessage.BusyKeys(keys, false);
-    table.recordKeys(keys, term.context.nanoTime());
-    for (int shard = 0; shard < term.shardMap.shardCount(); shard++) {
-      if (shard != term.shard && isReachable.test(shard)) {
-        term.context.sendToShardImmediately(shard, message);
-      }
-    }
+    congestionCount = 0;
   }
 }

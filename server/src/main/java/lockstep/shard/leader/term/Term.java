@@ -42,7 +42,7 @@ public final class Term {
   public final LeaderContext context;
   public final LeaderMemory memory;
   public final Timeouts timeouts;
-  public final KeyTable keyTable = new KeyTable();
+  public final KeyTable keyTable;
 
   /** They run at the start of a tick, and end with the term. */
   public final TimerQueue timers;
@@ -60,6 +60,7 @@ public final class Term {
     this.state = state;
     this.context = context;
     this.timeouts = timeouts;
+    keyTable = context.getKeyTable();
     timers = new TimerQueue(context::nanoTime);
     shard = state.shard;
     shardMap = new ShardMap(state.shardCount);
@@ -113,7 +114,7 @@ public final class Term {
     } else if (recorded == shard || home == shard) {
       return recorded;
     }
-    BusyKey announced = keyTable.findObject(key);
+    BusyKey announced = keyTable.findKey(key, /* isPutKey= */ false);
     return announced == null || announced.shard() == shard ? home : announced.shard();
   }
 

@@ -8,9 +8,9 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
-import lockstep.shard.ordering.Affinity;
 import lockstep.shard.ordering.Batch;
 import lockstep.shard.ordering.Ticket;
+import lockstep.shard.routing.RouteBasis;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that this leader coordinates, from its first proposal until it ends. */
@@ -70,7 +70,7 @@ final class Attempt extends Ticket {
   @Nullable Footprint needed;
 
   @Nullable Batch batch;
-  @Nullable Affinity affinity;
+  RouteBasis basis = RouteBasis.NO_BUSY_KEY;
 
   /** The code of the call, which the shard may evict while the attempt waits. */
   byte @Nullable [] bundle;

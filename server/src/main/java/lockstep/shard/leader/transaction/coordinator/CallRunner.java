@@ -12,11 +12,11 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.inspection.KeySampler;
+import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectTable;
-import lockstep.shard.ordering.DiscoveryCache;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.PutKey;
 import lockstep.shard.ordering.RankClock;
@@ -33,11 +33,11 @@ public final class CallRunner {
   private final ClaimTable claimTable;
   private final Evaluator evaluator;
   private final KeySampler keySampler;
+  private final CoordinatorSelector selector;
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
   final Executions executions;
-  private final DiscoveryCache discoveries = new DiscoveryCache();
 
   public CallRunner(
       Term term,
@@ -46,6 +46,7 @@ public final class CallRunner {
       ClaimTable claimTable,
       Evaluator evaluator,
       KeySampler keySampler,
+      CoordinatorSelector selector,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
@@ -55,22 +56,11 @@ public final class CallRunner {
     this.claimTable = claimTable;
     this.evaluator = evaluator;
     this.keySampler = keySampler;
+    this.selector = selector;
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
     this.withheldResults = withheldResults;
     executions = new Executions(term.shard);
-  }
-
-  public Footprint addPredictions(Call call, Footprint footprint) {
-    return discoveries.addPredictions(call.bundleId(), footprint, term.context.nanoTime());
-  }
-
-  /** Records that a run on {@code view} needed {@code addition} beyond {@code footprint}. */
-  void recordDiscovery(Call call, Footprint footprint, TransactionView view, Footprint addition) {
-    // Each call finds its first name without holding a key, and that name may differ in each.
-    if (!footprint.keys().isEmpty() || !view.getUsedKeys().isEmpty()) {
-      discoveries.recordDiscovery(call.bundleId(), addition, term.context.nanoTime());
-    }
   }
 
   TransactionView createView(Attempt attempt) {
@@ -104,8 +94,7 @@ public final class CallRunner {
     if (violation != null) {
       return new Evaluation.Failed(violation);
     }
-    discoveries.recordCompletion(
-        call.bundleId(), view.getUsedKeys(), completed.puts(), term.context.nanoTime());
+
     return evaluation;
   }
 
@@ -145,13 +134,12 @@ public final class CallRunner {
       term.rejectRequest(sessionId, sequence, failed.failure());
       return null;
     } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
-      Footprint addition = footprint.findAddition(needs.keys(), needs.putChannels());
-      recordDiscovery(call, footprint, view, addition);
-      return addition;
+      return footprint.findAddition(needs.keys(), needs.putChannels());
     }
     if (!(evaluation instanceof Evaluation.Completed completed)) {
       return Footprint.EMPTY;
     }
+    selector.countLocalRun(view.getUsedKeys(), completed.puts());
     Outcome outcome = Outcomes.createOutcome(completed, view);
     if (completed.puts().isEmpty()) {
       term.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));

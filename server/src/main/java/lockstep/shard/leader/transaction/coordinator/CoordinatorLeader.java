@@ -17,9 +17,12 @@ import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Failures;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
+import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
-import lockstep.shard.ordering.BusyKeyTable;
 import lockstep.shard.ordering.KeyScheduler;
+import lockstep.shard.routing.KeyMatch;
+import lockstep.shard.routing.PredictionFilter;
+import lockstep.shard.routing.RouteBasis;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +87,15 @@ public final class CoordinatorLeader {
   }
 
   public void handleForward(LinkMessage.Forward job) {
-    RoutedFootprint footprint =
-        term.routeFootprint(
-            job.isRetry() ? job.footprint() : runner.addPredictions(job.call(), job.footprint()));
-    if (term.memory.hasRoomForRequest(job.call().payload().length)
+    RoutedFootprint footprint = term.routeFootprint(job.footprint());
+    if (job.footprint().putChannels().isEmpty() && footprint.findPart(term.shard).isEmpty()) {
+      selector.reportMovedKeys(job.request().origin(), job.footprint().keys());
+      declineJob(
+          job, new LinkMessage.AbortCause(AbortReason.MOVED, null, Footprint.EMPTY, null, null));
+    } else if (term.memory.hasRoomForRequest(job.call().payload().length)
         && canBegin(footprint)
         && sequencer.canInvolve(job.request().origin())) {
-      beginAttempt(job, null, footprint, selector.findMatch(footprint.getNames()));
+      beginAttempt(job, null, footprint, selector.findMatch(job.footprint()).basis());
     } else {
       declineJob(
           job, new LinkMessage.AbortCause(AbortReason.BLOCKED, null, Footprint.EMPTY, null, null));
@@ -102,14 +107,13 @@ public final class CoordinatorLeader {
       LinkMessage.Forward job,
       @Nullable LocalRequest localRequest,
       RoutedFootprint footprint,
-      BusyKeyTable.@Nullable Match match) {
+      RouteBasis basis) {
     Attempt attempt = new Attempt(term.shard, term.takeAttemptId(), job, localRequest, this);
     attempt.bundle = bundles.findContent(job.call());
-    attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
+    attempt.basis = basis;
     sequencer.addAttempt(attempt);
     sequencer.extendAttempt(attempt, footprint, /* keepsRank= */ false);
-    selector.countAttempt(attempt.localPart.listKeysAndChannels(), attempt.affinity);
-    selector.countCoordination(match);
+    selector.countAttempt(attempt.localPart, basis, term.shard);
     return attempt.getId();
   }
 
@@ -300,6 +304,7 @@ public final class CoordinatorLeader {
       awaitBundle(attempt, validatorBundle, null);
       return;
     }
+    reportUsedNames(attempt, view);
     // The reply stops the request, which must find the attempt ended.
     attempt.hasEnded = true;
     runner.executeTransaction(
@@ -312,6 +317,21 @@ public final class CoordinatorLeader {
         view);
     sequencer.recordExecution(attempt);
     sequencer.removeAttempt(attempt);
+  }
+
+  /** Tells the origin if the run on {@code view} has used other names than the job had. */
+  private void reportUsedNames(Attempt attempt, TransactionView view) {
+    if (attempt.footprint.countNames() > PredictionFilter.MAX_NAME_COUNT
+        || (attempt.discovered.isEmpty() && view.hasUsedAllNames(attempt.footprint))) {
+      return;
+    }
+    RequestId request = attempt.job.request();
+    if (attempt.localRequest != null) {
+      attempt.localRequest.recordUsedNames(view.listUsedNames());
+    } else {
+      term.context.sendToShardImmediately(
+          request.origin(), new LinkMessage.UsedNames(request, view.listUsedNames()));
+    }
   }
 
   private void handleMissedNames(
@@ -344,21 +364,24 @@ public final class CoordinatorLeader {
       attempt.discovered = view.listUsedNames().addNames(missed);
       abortAttempt(attempt, AbortReason.TOO_MANY_NAMES, null, null);
     } else {
-      runner.recordDiscovery(attempt.job.call(), footprint, view, addition);
+
       extendAttempt(attempt, addition);
     }
   }
 
   private void extendAttempt(Attempt attempt, Footprint addition) {
     RoutedFootprint routed = term.routeFootprint(addition);
-    BusyKeyTable.Match match = selector.findMatch(attempt.footprint.merge(addition));
-    if (!attempt.job.isRetry() && match != null && match.coordinator() != term.shard) {
+    Footprint extended = attempt.footprint.merge(addition);
+    KeyMatch match = selector.findMatch(extended);
+    if (!attempt.job.isRetry()
+        && match.leadingKey() != null
+        && selector.selectCoordinator(extended, match) != term.shard) {
       abortAttempt(attempt, AbortReason.REROUTED, null, null);
     } else if (!isAvailable(routed)) {
       abortAttempt(attempt, null);
     } else {
-      attempt.affinity = match != null && match.hasSeveralKeys() ? match.affinity() : null;
-      selector.countAttempt(routed.findPart(term.shard).listKeysAndChannels(), attempt.affinity);
+      attempt.basis = match.basis();
+      selector.countAttempt(routed.findPart(term.shard), attempt.basis, term.shard);
       sequencer.extendAttempt(attempt, routed, ++attempt.discoveryCount > MAX_REQUEUED_DISCOVERIES);
     }
   }

@@ -1,6 +1,7 @@
 package lockstep.shard.leader.transaction.coordinator;
 
 import lockstep.shard.LinkMessage;
+import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ public interface LocalRequest {
 
   /** Returns the attempt in which this shard coordinates the transaction, or 0 if there is none. */
   long getLocalAttemptId();
+
+  /** Like {@link LinkMessage.UsedNames}. */
+  void recordUsedNames(Footprint names);
 
   /** Reacts to the end of that attempt with no effect, like {@link LinkMessage.Declined}. */
   void handleDeclined(LinkMessage.AbortCause cause);

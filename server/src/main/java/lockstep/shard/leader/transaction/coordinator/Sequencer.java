@@ -271,7 +271,7 @@ public final class Sequencer implements Retransmitter.Sender {
                 part.footprint,
                 request.origin() == part.shard ? request : null),
             attempt.job.turnChannels(),
-            attempt.affinity,
+            attempt.basis,
             UNRESERVED_BYTES_PER_ATTEMPT / attempt.parts.size()
                 + UNRESERVED_BYTES_PER_KEY * part.objects.size()
                 + part.countReservedBytes(),

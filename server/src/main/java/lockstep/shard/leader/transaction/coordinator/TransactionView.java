@@ -116,6 +116,12 @@ final class TransactionView implements TransactionInput {
         usedKeys.stream().distinct().toList(), List.of(), List.copyOf(usedChannels));
   }
 
+  /** Returns whether the run of an attempt used all keys and channels of {@code footprint}. */
+  boolean hasUsedAllNames(Footprint footprint) {
+    return usedKeys.containsAll(footprint.keys())
+        && usedChannels.containsAll(footprint.putChannels());
+  }
+
   /** Returns the keys and channels whose use by the run of an attempt depended on no guess. */
   Footprint listNeededNames() {
     return neededNames != null ? neededNames : listUsedNames();

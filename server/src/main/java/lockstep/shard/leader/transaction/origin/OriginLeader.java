@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
-import lockstep.protocol.ServerMessage;
 import lockstep.protocol.UnadmittedPuts;
-import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.channel.ProbeResponder;
 import lockstep.shard.leader.link.Retransmitter;
@@ -35,7 +32,8 @@ import lockstep.shard.leader.transaction.origin.TransactionState.Waiting;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
-import lockstep.shard.ordering.BusyKeyTable;
+import lockstep.shard.routing.KeyMatch;
+import lockstep.shard.routing.PredictionFilter;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmitter.Sender {
 
-  /** Parkings after which a transaction goes to an owner of its keys, whatever their affinity. */
-  private static final int MAX_PARKINGS_WITH_AFFINITY = 1;
+  /** Parkings after which a transaction goes to an owner of its keys, even if one is busy. */
+  private static final int MAX_PARKINGS_WITH_MATCH = 1;
 
   /** How many ordered calls return to their key's queue together, to share one turn there. */
   private static final int RESUMED_BATCH_SIZE = 256;
@@ -57,8 +55,6 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
 
   /** Reroutings after which the transit has stalled, so that probes wait for their timer. */
   private static final int MAX_UNPACED_MOVES = 8;
-
-  private static final int FORWARDS_PER_HINT = 16;
 
   public final TransactionWindow window;
 
@@ -72,8 +68,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
   private final WaitQueue waitQueue = new WaitQueue();
   private final OrderedCalls orderedCalls = new OrderedCalls();
   private final ParkedTransactions parked;
+  private final PredictionFilter predictions = new PredictionFilter();
+  private final ClientHints hints;
   private long lastTransactionId;
-  private long hintCandidateCount;
 
   public OriginLeader(
       Term term,
@@ -90,6 +87,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     this.bundles = bundles;
     this.runner = runner;
     this.coordinator = coordinator;
+    hints = new ClientHints(term);
     window = new TransactionWindow(term.context.nanoTime());
     parked = new ParkedTransactions(term, probeResponder, coordinator, waitQueue);
   }
@@ -102,16 +100,12 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       boolean failsFast,
       long timeoutMillis,
       long exchangedBytes) {
-    Footprint footprint =
-        new Footprint(operation.keys(), operation.deliveries(), operation.putChannels());
-    // If the client predicts no key, only a run shows which shard should coordinate.
-    Footprint predicted =
-        footprint.keys().isEmpty() ? footprint : runner.addPredictions(operation.call(), footprint);
+    Footprint footprint = predictions.filterPrediction(operation);
     Footprint addition =
         operation.isOrdered()
                 && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
             ? Footprint.EMPTY
-            : runner.tryRunLocally(session.getId(), sequence, operation, predicted, timeoutMillis);
+            : runner.tryRunLocally(session.getId(), sequence, operation, footprint, timeoutMillis);
     if (addition == null) {
       return;
     }
@@ -121,6 +115,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             ++lastTransactionId,
             new RequestId(term.shard, session.getId(), sequence),
             operation,
+            footprint,
             failsFast,
             bundles.findContent(operation.call()),
             exchangedBytes);
@@ -134,23 +129,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     }
     window.recordStart();
     dispatchTransaction(transaction);
-    if (transaction.state instanceof Forwarded forwarded
-        && operation.keys().size() > 1
-        && ++hintCandidateCount % FORWARDS_PER_HINT == 0) {
-      sendHint(requireNonNull(session.client), operation, forwarded.coordinator());
-    }
-  }
-
-  /** Tells {@code client} which key of {@code operation} its coordinator, {@code shard}, owns. */
-  private void sendHint(ClientEndpoint client, Operation.Transact operation, int shard) {
-    List<ObjectName> keys = operation.keys();
-    for (int index = 0; index < keys.size(); index++) {
-      if (term.shardMap.getOwner(keys.get(index)) == shard) {
-        term.context.sendToClientImmediately(
-            client,
-            new ServerMessage.OriginHint(operation.call().bundleId(), keys.get(index), index));
-        return;
-      }
+    if (transaction.state instanceof Forwarded forwarded) {
+      hints.sendHints(requireNonNull(session.client), operation, forwarded.coordinator());
     }
   }
 
@@ -207,29 +187,12 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     }
   }
 
-  /**
-   * Unless a key is busy, another coordinator gets none of the names that this shard has learned.
-   */
-  private Footprint predictFootprint(RunningTransaction transaction) {
-    Footprint footprint = transaction.footprint;
-    Footprint predicted =
-        transaction.isRetry
-            ? footprint
-            : runner.addPredictions(transaction.operation.call(), footprint);
-    return predicted.countNames() == footprint.countNames()
-            || selector.selectCoordinator(footprint, null) == term.shard
-            || selector.findMatch(predicted) != null
-        ? predicted
-        : footprint;
-  }
-
   /** Gives the unassigned {@code transaction} to a coordinator, or makes it wait. */
   private void dispatchTransaction(RunningTransaction transaction) {
-    RoutedFootprint footprint = term.routeFootprint(predictFootprint(transaction));
+    RoutedFootprint footprint = term.routeFootprint(transaction.footprint);
     if (transaction.predecessor != null && !transaction.predecessor.state.hasCoordinator()) {
       waitQueue.changeState(transaction, new Waiting(Cause.PREDECESSOR));
-    } else if (selector.isAwaitingTable() && footprint.getPartCount() > 1) {
-      waitQueue.changeState(transaction, new Waiting(Cause.BUSY_KEY_TABLE));
+
     } else if (transaction.operation.areKeysPredicted()
         ? !coordinator.isAvailable(footprint)
         : !coordinator.canBegin(footprint)) {
@@ -249,9 +212,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       installBundle(transaction);
     }
     // An ordered call is not forwarded, so that its attempt cannot outlive this term.
-    BusyKeyTable.Match match =
-        transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_AFFINITY
-            ? null
+    KeyMatch match =
+        transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_MATCH
+            ? KeyMatch.NONE
             : selector.findMatch(footprint.getNames());
     int shard =
         transaction.operation.isOrdered()
@@ -260,7 +223,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     LinkMessage.Forward job = transaction.createJob(footprint.getNames());
     if (shard == term.shard) {
       waitQueue.changeState(
-          transaction, new Local(coordinator.beginAttempt(job, transaction, footprint, match)));
+          transaction,
+          new Local(coordinator.beginAttempt(job, transaction, footprint, match.basis())));
     } else {
       waitQueue.changeState(transaction, new Forwarded(shard, term.context.nanoTime()));
       term.context.sendToShardImmediately(shard, job);
@@ -307,6 +271,13 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       } else {
         restartTransaction(transaction, bound.abortCause);
       }
+    }
+  }
+
+  public void handleUsedNames(LinkMessage.UsedNames message) {
+    RunningTransaction transaction = findTransaction(message.request());
+    if (transaction != null) {
+      transaction.recordUsedNames(message.names());
     }
   }
 
@@ -425,6 +396,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     TransactionState lastState = transaction.state;
     waitQueue.changeState(transaction, Ended.INSTANCE);
     window.recordEnd();
+    predictions.recordUse(transaction.operation, transaction.getUsedNames());
     setCharged(transaction, false);
     if (lastState instanceof Local local) {
       coordinator.stopAttempt(local.attemptId());
@@ -450,8 +422,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     }
   }
 
-  /** Dispatches the transactions that have waited for memory or for the table of busy keys. */
-  public void resumeDispatch() {
+  /** Dispatches the transactions that have waited for memory. */
+  private void resumeDispatch() {
     for (int count = waitQueue.getCount(Cause.MEMORY); count > 0; count--) {
       RunningTransaction transaction = waitQueue.findFirst(Cause.MEMORY);
       if (transaction == null
@@ -460,9 +432,6 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       }
       setCharged(transaction, true);
       resumeTransaction(transaction);
-    }
-    while (waitQueue.getCount(Cause.BUSY_KEY_TABLE) > 0 && !selector.isAwaitingTable()) {
-      resumeTransaction(requireNonNull(waitQueue.findFirst(Cause.BUSY_KEY_TABLE)));
     }
   }
 

@@ -40,11 +40,17 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
 
   @Nullable RunningTransaction successor;
 
-  /** The client's prediction, and what runs of this call have discovered. */
-  Footprint footprint = Footprint.EMPTY;
+  /** The part of the client's prediction that the first run acquires. */
+  private final Footprint prediction;
+
+  /** The {@link #prediction}, and what runs of this call have discovered. */
+  Footprint footprint;
 
   /** The part of {@link #footprint} that the last run certainly needed, or null before a run. */
   private @Nullable Footprint needed;
+
+  /** What the executed run has used, if that differs from {@link #footprint}. */
+  private @Nullable Footprint usedNames;
 
   /** Whether a run has used a delivery that {@link #dropUnreachableDeliveries} had dropped. */
   private boolean needsAllDeliveries;
@@ -52,7 +58,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   /** Halves whenever guesses had to be dropped, so that the call ends up using none. */
   private int maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
 
-  /** Whether leaders must no longer add their own predictions to {@link #footprint}. */
+  /** Whether a coordinator must no longer reroute the transaction for a busy key. */
   boolean isRetry;
 
   /** How often the transaction has been given to a coordinator. */
@@ -78,6 +84,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
       long id,
       RequestId request,
       Operation.Transact operation,
+      Footprint prediction,
       boolean failsFast,
       byte @Nullable [] bundle,
       long exchangedBytes) {
@@ -86,6 +93,8 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     this.id = id;
     this.request = request;
     this.operation = operation;
+    this.prediction = prediction;
+    footprint = prediction;
     this.failsFast = failsFast;
     this.bundle = bundle;
     this.exchangedBytes = exchangedBytes;
@@ -124,7 +133,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     return needed == null ? List.of() : needed.putChannels();
   }
 
-  /** Drops the names that are only predicted or guessed, and returns whether there may be any. */
+  /** Drops the names that are only predicted or guessed, and returns whether there were any. */
   boolean dropUnneededNames() {
     Footprint remaining = createNeededFootprint();
     int droppedCount = footprint.countNames() - remaining.countNames();
@@ -132,9 +141,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
       maxGuessCount = Math.min(maxGuessCount, droppedCount) / 2;
     }
     footprint = remaining;
-    boolean usedLeaderPredictions = !isRetry;
-    isRetry = true;
-    return droppedCount > 0 || usedLeaderPredictions;
+    return droppedCount > 0;
   }
 
   /** Returns whether it has dropped a delivery. The call may capture one and not use it. */
@@ -160,8 +167,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
 
   /** Undoes {@link #dropUnneededNames} for the client's prediction. */
   void restorePrediction() {
-    footprint =
-        footprint.addNames(new Footprint(operation.keys(), List.of(), operation.putChannels()));
+    footprint = footprint.addNames(prediction);
     maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
   }
 
@@ -182,6 +188,16 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   @Override
   public long getLocalAttemptId() {
     return state instanceof TransactionState.Local local ? local.attemptId() : 0;
+  }
+
+  @Override
+  public void recordUsedNames(Footprint names) {
+    usedNames = names;
+  }
+
+  /** Returns the keys and channels that the call has used, as far as its coordinator has told. */
+  Footprint getUsedNames() {
+    return usedNames == null ? footprint : usedNames;
   }
 
   @Override

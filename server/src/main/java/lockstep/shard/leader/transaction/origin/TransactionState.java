@@ -13,8 +13,6 @@ sealed interface TransactionState {
   enum Cause {
     /** The end of the session's earlier ordered call on its key. */
     PREDECESSOR,
-    /** The table of busy keys, which a new leader gets from other shards. */
-    BUSY_KEY_TABLE,
     /** Room in the pool of transaction values. */
     MEMORY,
     /** The replies to its probes. */

@@ -168,7 +168,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     attempt.maxValueBytes = message.maxValueBytes();
     attempt.turnChannels = message.turnChannels();
     if (isNew) {
-      selector.countAttempt(proposal.footprint().listKeysAndChannels(), message.affinity());
+      selector.countAttempt(proposal.footprint(), message.basis(), source);
       queueAttempt(attempt, false);
     } else if (proposal.step() > attempt.proposal.step()) {
       if (attempt.isHolding()) {
@@ -178,7 +178,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       Footprint footprint = proposal.footprint();
       Footprint addition =
           attempt.proposal.footprint().findAddition(footprint.keys(), footprint.putChannels());
-      selector.countAttempt(addition.listKeysAndChannels(), message.affinity());
+      selector.countAttempt(addition, message.basis(), source);
       attempt.proposal = proposal;
       queueAttempt(attempt, proposal.rank() == attempt.getRank() && !addition.isEmpty());
     } else if (attempt.isHolding()) {
@@ -203,7 +203,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       refuseAttempt(attempt);
     } else {
       sendVote(attempt);
-      selector.checkCongestion(attempt, proposal.footprint().listKeysAndChannels());
+      selector.checkCongestion(attempt, proposal.footprint());
     }
   }
 

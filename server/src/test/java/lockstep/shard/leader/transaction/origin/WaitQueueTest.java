@@ -14,6 +14,7 @@ import lockstep.shard.leader.transaction.origin.TransactionState.Forwarded;
 import lockstep.shard.leader.transaction.origin.TransactionState.Local;
 import lockstep.shard.leader.transaction.origin.TransactionState.Unassigned;
 import lockstep.shard.leader.transaction.origin.TransactionState.Waiting;
+import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,7 @@ class WaitQueueTest {
   private static RunningTransaction createTransaction(long id) {
     Operation.Transact operation =
         new Operation.Transact(new Call(null, new byte[0]), List.of(), List.of(), List.of());
-    return new RunningTransaction(null, id, new RequestId(0, 1, id), operation, false, null, 0);
+    return new RunningTransaction(
+        null, id, new RequestId(0, 1, id), operation, Footprint.EMPTY, false, null, 0);
   }
 }

@@ -1,4 +1,4 @@
-package lockstep.shard.ordering;
+package lockstep.shard.routing;
 
 import lockstep.protocol.ObjectName;
 
