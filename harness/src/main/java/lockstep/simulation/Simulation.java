@@ -52,6 +52,7 @@ public final class Simulation {
         new SimulatedNetwork(scheduler, profile.maxNetworkLatency(), profile.socketBufferBytes());
     progressTimeout = profile.extendTimeout(PROGRESS_TIMEOUT);
     cluster = new SimulatedCluster(scheduler, network, profile, progressTimeout);
+    cluster.getRandomMoves().start();
   }
 
   /**
