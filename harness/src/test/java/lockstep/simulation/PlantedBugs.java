@@ -33,6 +33,76 @@ final class PlantedBugs {
             "return request.lastTerm() > log.getLastTerm()",
             "return true || request.lastTerm() > log.getLastTerm()"),
         new PlantedBug(
+            "a move does not wait for the claims on its key",
+            "shard.leader.ordering.Barriers",
+            "if (scheduler.isAvailable(key, null)) {",
+            "if (true) {"),
+        new PlantedBug(
+            "a key that has moved is granted",
+            "shard.leader.transaction.participant.ParticipantLeader",
+            "} else if (tryRefuseUnownedKey(attempt)) {",
+            "} else if (false) {"),
+        new PlantedBug(
+            "a coordinator compares the counts of two owners of a key",
+            "shard.leader.transaction.coordinator.RemoteObjects",
+            "private record OwnedKey(int owner, ObjectName name) {}",
+            "private record OwnedKey(int owner, ObjectName name) { public boolean equals(Object other) { return name.equals(((OwnedKey) other).name); } public int hashCode() { return name.hashCode(); } }"),
+        new PlantedBug(
+            "a restarted link repeats an adoption",
+            "shard.state.StateRecovery",
+            ".filter(LinkCommand.Update.class::isInstance)",
+            ".filter(sent -> sent instanceof LinkCommand.Update || sent instanceof LinkCommand.Adopt)"),
+        new PlantedBug(
+            "a restarted link drops the keys on their way home",
+            "shard.state.StateRecovery",
+            "updates.forEach(command -> state.links.sendCommand(shard, command));",
+            ""),
+        new PlantedBug(
+            "a home accepts the return of an earlier move",
+            "shard.move.MovedKeys",
+            "return moveId == move.moveId() && pool == move.pool();",
+            "return pool == move.pool();"),
+        new PlantedBug(
+            "a move carries no position",
+            "shard.move.AdoptedKeys",
+            "claims.recordPosition(adopt.position());",
+            ""),
+        new PlantedBug(
+            "a write is mirrored to a stale copy",
+            "shard.move.AdoptedKeys",
+            "} else if (key.isMirrored && key.lag == Lag.NONE && canMirror(key)) {",
+            "} else if (key.isMirrored && canMirror(key)) { key.lag = Lag.NONE;"),
+        new PlantedBug(
+            "a watched key moves without mirrors",
+            "shard.move.AdoptedKeys",
+            "key.isMirrored = adopt.isWatched();",
+            ""),
+        new PlantedBug(
+            "a refresh ignores the grants of the pool",
+            "shard.leader.move.KeyMover",
+            "if (grantedKeys.isGranted(key)) { grantedKeys.addWaiter",
+            "if (false) { grantedKeys.addWaiter"),
+        new PlantedBug(
+            "a read uses a refresh from before its arrival",
+            "shard.leader.move.CopyRefresher",
+            "runWaiters(refreshes, refreshes.answeredNumber);",
+            "runWaiters(refreshes, Long.MAX_VALUE);"),
+        new PlantedBug(
+            "a scan lists the stale copies of moved keys",
+            "shard.leader.object.ReadResponder",
+            "if (!staleNames.isEmpty()) {",
+            "if (false) {"),
+        new PlantedBug(
+            "a key returns without its TTL",
+            "shard.move.MovedKeys",
+            "objects.applyWrite(new ObjectWrite.SetTtl(key, returned.ttl()));",
+            ""),
+        new PlantedBug(
+            "a forced home serves before the pools report",
+            "shard.move.MovedKeys",
+            "isSuspended = isAwaitingAnyPool();",
+            ""),
+        new PlantedBug(
             "a delta omits the end of its base",
             "shard.object.ValueDelta",
             "int suffixCount = length - offset;",

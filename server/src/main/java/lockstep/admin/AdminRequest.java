@@ -1,6 +1,7 @@
 package lockstep.admin;
 
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.wire.Tag;
 
@@ -61,6 +62,10 @@ public sealed interface AdminRequest {
   /** Asks the leader of {@code shard} to hand over to {@code targetNodeId}; does not wait. */
   @Tag(2)
   record TransferLeadership(int shard, int targetNodeId) implements AdminRequest {}
+
+  /** Asks the leader of {@code shard}, which owns {@code key}, to move it; does not wait. */
+  @Tag(160)
+  record MoveKey(int shard, ObjectName key, int destination) implements AdminRequest {}
 
   /** A step of a backup, a restore or a forced recovery. */
   @Tag(20)

@@ -5,7 +5,6 @@ import static lockstep.cli.TerminalText.escapeControls;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -17,7 +16,6 @@ import lockstep.protocol.StoredObject;
 import lockstep.shard.channel.ChannelSummary;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
-import lockstep.shard.object.ObjectSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -66,14 +64,10 @@ final class InspectCommand {
       ShardAdmin.Reports reports =
           new ShardAdmin(admin)
               .inspectAllShards(new ShardQuery.ListObjects(prefix.getBytes(UTF_8), limit));
-      List<ShardReport.ObjectList> lists =
-          reports.reports().stream().map(ShardReport.ObjectList.class::cast).toList();
+      ShardReport.ObjectList list = ShardReport.ObjectList.merge(reports.reports(), limit);
       Listing listing =
           new Listing(
-              lists.stream()
-                  .flatMap(list -> list.objects().stream())
-                  .sorted(Comparator.comparing(ObjectSummary::name))
-                  .limit(limit)
+              list.objects().stream()
                   .map(
                       object ->
                           new Entry(
@@ -81,7 +75,7 @@ final class InspectCommand {
                               object.kind().name().toLowerCase(Locale.ROOT),
                               object.byteCount()))
                   .toList(),
-              lists.stream().mapToLong(ShardReport.ObjectList::matchCount).sum());
+              list.matchCount());
       if (isJson) {
         output.println(formatJson(listing));
       } else {
@@ -110,7 +104,7 @@ final class InspectCommand {
 
     @Override
     void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
-      StoredObject object = new ShardAdmin(admin).describeName(name).object();
+      StoredObject object = new ShardAdmin(admin).findObject(name);
       if (object == null) {
         throw new IOException(
             "there is no atom or ref "

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.admin.client.ShardAdmin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,7 +14,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "locate", description = "Print the shard and the servers that own a name.")
 final class LocateCommand extends AdminCommand {
-  private record Location(int shard, @Nullable Integer leader, List<Integer> replicas) {}
+  /** {@code pool} owns the atom or ref while it has moved from {@code shard}, its home. */
+  private record Location(
+      int shard, @Nullable Integer leader, List<Integer> replicas, @Nullable Location pool) {
+    Location(ClusterStatus.Shard shard, @Nullable Location pool) {
+      this(shard.id(), shard.leader(), shard.replicas(), pool);
+    }
+
+    String formatText() {
+      return "shard %d, leader %s, replicas %s"
+              .formatted(shard, Objects.toString(leader, "none"), replicas)
+          + (pool == null ? "" : "; moved to " + pool.formatText());
+    }
+  }
 
   @Parameters(paramLabel = "NAME", description = "Name of an atom, ref or channel.")
   String objectName = "";
@@ -23,13 +36,12 @@ final class LocateCommand extends AdminCommand {
 
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
-    ClusterStatus.Shard shard = admin.getStatus().locateObject(objectName);
-    if (isJson) {
-      output.println(formatJson(new Location(shard.id(), shard.leader(), shard.replicas())));
-    } else {
-      output.printf(
-          "shard %d, leader %s, replicas %s%n",
-          shard.id(), Objects.toString(shard.leader(), "none"), shard.replicas());
-    }
+    ClusterStatus status = admin.getStatus();
+    ClusterStatus.Shard home = status.locateObject(objectName);
+    Integer pool =
+        home.leader() == null ? null : new ShardAdmin(admin).describeName(objectName).pool();
+    Location location =
+        new Location(home, pool == null ? null : new Location(status.shards().get(pool), null));
+    output.println(isJson ? formatJson(location) : location.formatText());
   }
 }

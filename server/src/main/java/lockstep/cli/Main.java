@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LocateCommand.class,
       InspectCommand.class,
       MoveLeaderCommand.class,
+      MoveKeyCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,
       UpgradeCommand.class,

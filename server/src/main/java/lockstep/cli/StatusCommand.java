@@ -79,6 +79,7 @@ final class StatusCommand extends AdminCommand {
           release == null ? "-" : TerminalText.escapeControls(release.name()));
     }
     printVersions(report, output);
+    printPools(report, output);
     printProblems(report, output);
     List<StatusReport.Shard> shards =
         report.shards().stream().filter(shard -> listsAllShards || !shard.healthy()).toList();
@@ -115,6 +116,15 @@ final class StatusCommand extends AdminCommand {
     if (releases.size() == report.nodes().size()
         && releases.stream().allMatch(release -> release.versions().newest() > report.version())) {
       output.println("Every server is upgraded. `lockstep upgrade finalize` raises the version.");
+    }
+  }
+
+  private static void printPools(StatusReport report, PrintWriter output) {
+    for (StatusReport.Shard shard : report.shards()) {
+      Long keyCount = shard.adoptedKeyCount();
+      if (keyCount != null && keyCount > 0) {
+        output.printf("Keys that have moved to shard %d: %d.%n", shard.id(), keyCount);
+      }
     }
   }
 

@@ -172,6 +172,11 @@ final class PrometheusMetrics {
         "unacknowledged_deliveries",
         "Values that takers hold",
         ShardStatistics::heldDeliveryCount);
+    addLedGauge(
+        view,
+        "adopted_keys",
+        "Keys that have moved to the pools",
+        ShardStatistics::adoptedKeyCount);
     addLedGauge(view, "sessions", "Client sessions", ShardStatistics::sessionCount);
     addLedGauge(
         view,

@@ -8,6 +8,8 @@ import lockstep.shard.topic.TopicUsage;
  * @param stateBytes approximately the size of a snapshot
  * @param parkedWriteCount puts and reservations that wait for room in a channel
  * @param pendingTransactionCount attempts and parked transactions, as coordinator or participant
+ * @param adoptedKeyCount the keys of other shards that this one owns as a pool
+ * @param moveCount how often a key has left this shard, its home
  */
 public record ShardStatistics(
     long objectCount,
@@ -21,6 +23,8 @@ public record ShardStatistics(
     int pendingTransactionCount,
     long outboxMessageCount,
     int bundleCount,
+    int adoptedKeyCount,
+    long moveCount,
     TopicUsage topics) {
   public static final int OBJECT_OVERHEAD_BYTES = 40;
   public static final int VALUE_OVERHEAD_BYTES = 64;

@@ -214,7 +214,7 @@ class CommandLineTest {
           .contains("id", "leader", "replicas", "session_count", "retained_result_count");
       JsonObject location =
           runCommand("locate", "@driver/7", "--servers", all, "--json").parseJson();
-      assertThat(location.keySet()).containsExactly("shard", "leader", "replicas");
+      assertThat(location.keySet()).containsExactly("shard", "leader", "replicas", "pool");
       assertThat(location.get("replicas")).hasToString("[0,1,2]");
 
       cluster.kill(1);

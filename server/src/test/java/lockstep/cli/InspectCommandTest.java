@@ -34,6 +34,37 @@ class InspectCommandTest {
   }
 
   @Test
+  void commandsFollowAKeyThatHasMoved() throws IOException {
+    try (TestCluster cluster = TestCluster.start();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      client.atom("moved").create("old");
+      JsonObject location = runCommand(cluster, "locate", "moved", "--json").parseJson();
+      assertThat(location.get("pool").isJsonNull()).isTrue();
+      int home = location.get("shard").getAsInt();
+      int pool = home == 0 ? 1 : 0;
+      runCommand(cluster, "move-key", "moved", 8).assertFailure(2, "shard 8 is neither a pool");
+      runCommand(cluster, "move-key", "moved", -1).assertFailure(2, "is neither a pool");
+
+      assertThat(runCommand(cluster, "move-key", "moved", pool).output())
+          .isEqualTo("shard " + pool + " owns moved\n");
+      client.atom("moved").reset("a longer value");
+      assertThat(runCommand(cluster, "inspect", "value", "moved").output())
+          .isEqualTo("\"a longer value\"\n");
+      assertThat(runCommand(cluster, "locate", "moved").output())
+          .startsWith("shard " + home)
+          .contains("; moved to shard " + pool);
+      assertThat(runCommand(cluster, "status").output())
+          .contains("Keys that have moved to shard " + pool + ": 1.");
+      JsonObject listing = runCommand(cluster, "inspect", "list", "--json").parseJson();
+      assertThat(listing.get("match_count").getAsInt()).isOne();
+
+      runCommand(cluster, "move-key", "moved", home);
+      assertThat(runCommand(cluster, "locate", "moved").output()).doesNotContain("moved");
+      assertThat(runCommand(cluster, "inspect", "list", "--json").parseJson()).isEqualTo(listing);
+    }
+  }
+
+  @Test
   void listsObjectsAndPrintsValuesAsText() throws IOException {
     try (TestCluster cluster = TestCluster.start();
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {

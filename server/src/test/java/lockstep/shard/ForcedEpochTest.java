@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ClientMessage;
@@ -20,7 +22,7 @@ import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.RequestId;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Forces shards at random points of a run of cross-shard transactions, while messages of earlier
@@ -43,9 +45,17 @@ class ForcedEpochTest {
     final List<StateMachine> survivors = new ArrayList<>();
     final List<Transaction> transactions = new ArrayList<>();
     final Set<Integer> forcedShards = new TreeSet<>();
+    final boolean movesKeys;
+    final int stepsPerMove;
+
+    /** One for each shard, whose first key it watches, if keys move. */
+    final List<TestClient> watchers = new ArrayList<>();
+
     int epoch;
 
-    Run(int seed, boolean losesEntries) {
+    Run(int seed, boolean losesEntries, boolean movesKeys) {
+      this.movesKeys = movesKeys;
+      stepsPerMove = 5 << (seed % 4);
       this.losesEntries = losesEntries;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       fixture = new ShardFixture(2 + random.nextInt(3));
@@ -62,12 +72,34 @@ class ForcedEpochTest {
         keys.add(fixture.createName("first", shard));
         keys.add(fixture.createName("second", shard));
       }
+      for (int shard = 0; movesKeys && shard < fixture.shardCount; shard++) {
+        clients.get(shard).append("", keys.get(2 * shard));
+        watchers.add(startWatcher(shard));
+        fixture.settle();
+        survivors.set(shard, fixture.shards.get(shard).copyCommittedState());
+      }
+    }
+
+    TestClient startWatcher(int shard) {
+      TestClient watcher = fixture.connect(shard);
+      watcher.send(new Operation.Watch(keys.get(2 * shard)));
+      return watcher;
+    }
+
+    void reconnectClients(int shard) {
+      clients.get(shard).reconnect();
+      if (movesKeys) {
+        watchers.get(shard).reconnect();
+      }
     }
 
     void runSteps(int stepCount, boolean canForce) {
       for (int step = 0; step < stepCount; step++) {
         int shard = random.nextInt(fixture.shardCount);
         int choice = random.nextInt(200);
+        if (movesKeys && random.nextInt(stepsPerMove) == 0) {
+          fixture.requestMove(keys.get(random.nextInt(keys.size())), shard);
+        }
         if (choice < 20) {
           startTransaction(shard);
         } else if (choice < 80) {
@@ -80,7 +112,7 @@ class ForcedEpochTest {
           survivors.set(shard, fixture.shards.get(shard).copyCommittedState());
         } else if (choice < 198) {
           fixture.failOver(shard);
-          clients.get(shard).reconnect();
+          reconnectClients(shard);
         } else if (canForce) {
           forceShard(shard);
         }
@@ -131,6 +163,50 @@ class ForcedEpochTest {
       clients.set(shard, fixture.connect(shard));
       assertThat(clients.get(shard).sessionId).isGreaterThan(previousSessionId);
       forcedShards.add(shard);
+      if (movesKeys) {
+        watchers.set(shard, startWatcher(shard));
+      }
+    }
+
+    /** Returns whether a forced shard is the home of {@code key}, or has been its pool. */
+    boolean hasForcedOwner(ObjectName key) {
+      return forcedShards.contains(key.getShard(fixture.shardCount))
+          || fixture.sentMessages.stream()
+              .anyMatch(
+                  envelope ->
+                      forcedShards.contains(envelope.target())
+                          && envelope.message() instanceof LinkMessage.Deliver deliver
+                          && deliver.command() instanceof LinkCommand.Adopt adopt
+                          && adopt.key().equals(key));
+    }
+
+    /** Checks that each watch ends at the final value, and skips only what it reports. */
+    void checkWatches() {
+      for (TestClient watcher : watchers) {
+        String value = new String(((Result.Watching) watcher.results.get(1L)).value(), UTF_8);
+        for (ServerMessage.WatchEvent event :
+            watcher.findMessages(ServerMessage.WatchEvent.class)) {
+          String next = new String(event.value(), UTF_8);
+          assertThat(event.isCatchUp() && !losesEntries).as("a skip to %s", next).isFalse();
+          assertThat(event.isCatchUp() || next.matches(value + "\\d+,"))
+              .as("%s follows %s", next, value)
+              .isTrue();
+          value = next;
+        }
+        assertThat(value).isEqualTo(fixture.readValue(keys.get(2 * watcher.shard)));
+      }
+    }
+
+    /** With two owners of a key, the writes through different shards would not all meet. */
+    void checkOwners() {
+      List<TestClient> writers =
+          IntStream.range(0, fixture.shardCount).mapToObj(fixture::connect).toList();
+      for (ObjectName key : keys) {
+        String expected = fixture.readValue(key) + "0,".repeat(writers.size());
+        writers.forEach(writer -> writer.append("0,", key));
+        fixture.settle();
+        assertThat(fixture.readValue(key)).isEqualTo(expected);
+      }
     }
 
     /** Returns the messages that forwarded {@code transaction} or declined it, in order. */
@@ -190,8 +266,7 @@ class ForcedEpochTest {
               .isTrue();
           assertThat(
                   forcedShards.contains(findCoordinator(transaction))
-                      || missingKeys.stream()
-                          .allMatch(key -> forcedShards.contains(key.getShard(fixture.shardCount))))
+                      || missingKeys.stream().allMatch(this::hasForcedOwner))
               .as("%s lacks %s only because of a forced shard", transaction, missingKeys)
               .isTrue();
         }
@@ -201,16 +276,18 @@ class ForcedEpochTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shardsStayLiveAndLoseOnlyWhatTheSurvivorLacks(boolean losesEntries) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void shardsStayLiveAndLoseOnlyWhatTheSurvivorLacks(boolean losesEntries, boolean movesKeys) {
     int partialCount = 0;
     long replayCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Run run = new Run(seed, losesEntries);
+      Run run = new Run(seed, losesEntries, movesKeys);
       try {
         run.runSteps(500, true);
         run.runSteps(200, false);
         partialCount += run.checkTransactions();
+        run.checkOwners();
+        run.checkWatches();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }

@@ -79,7 +79,7 @@ final class RandomWorkload {
     for (int step = 0; step < stepCount; step++) {
       int choice = random.nextInt(100);
       if (random.nextInt(100) < movePercent) {
-        requestMove();
+        fixture.requestMove(pick(keys), random.nextInt(fixture.shardCount));
       }
       if (choice < 14) {
         startOperation();
@@ -96,15 +96,6 @@ final class RandomWorkload {
       }
       pendingOperations.removeIf(pending -> pending.tryComplete().getAsBoolean());
     }
-  }
-
-  /** Only the owner of the key, if it has one now, acts on the request. */
-  private void requestMove() {
-    ObjectName key = pick(keys);
-    int destination = random.nextInt(fixture.shardCount);
-    fixture.shards.stream()
-        .filter(shard -> !shard.isDown)
-        .forEach(shard -> shard.leader.requestMove(key, destination));
   }
 
   private void deliverMessages() {

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.link.LinkCommand;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs random transactions, reads and channel traffic under message faults, failovers and outages.
- * A value is the list of the operations that wrote it, so the final values give each key's order.
+ * Runs random transactions, reads and channel traffic under moves, message faults, failovers and
+ * outages. A value is the list of the operations that wrote it, so the final values give each key's
+ * order.
  */
 class RandomizedShardTest {
   private static final int SEED_COUNT = Integer.getInteger("lockstep.shard.seeds", 300);
@@ -21,6 +23,8 @@ class RandomizedShardTest {
   void historiesAreStrictlySerializableAndReplicasAgree() {
     long laterStepCount = 0;
     long forwardCount = 0;
+    long returnCount = 0;
+    long mirrorCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RandomWorkload workload = new RandomWorkload(seed);
       try {
@@ -35,8 +39,12 @@ class RandomizedShardTest {
               .filter(propose -> propose.proposal().step() > 1)
               .count();
       forwardCount += workload.fixture.findMessages(LinkMessage.Forward.class).size();
+      returnCount += workload.fixture.countCommands(LinkCommand.Return.class);
+      mirrorCount += workload.fixture.countCommands(LinkCommand.Mirror.class);
     }
     assertThat(laterStepCount).isGreaterThan(SEED_COUNT);
+    assertThat(returnCount).isGreaterThan(SEED_COUNT);
+    assertThat(mirrorCount).isGreaterThan(SEED_COUNT / 2);
     assertThat(forwardCount).isGreaterThan(SEED_COUNT);
   }
 

@@ -172,6 +172,13 @@ final class ShardFixture {
         .forEach(other -> other.leader.handleLinkReset(shard));
   }
 
+  /** Asks every shard to move {@code key}. Only its owner, if it has one now, acts on that. */
+  void requestMove(ObjectName key, int destination) {
+    shards.stream()
+        .filter(shard -> !shard.isDown)
+        .forEach(shard -> shard.leader.requestMove(key, destination));
+  }
+
   /** Reads {@code name}, which must not be blocked. */
   String readValue(ObjectName name) {
     TestClient reader = new TestClient(this, name.getShard(shardCount), new SessionNonce(0, 0));

@@ -11,8 +11,10 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.move.MovedKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of shards, and follows a leader that moves. */
@@ -39,10 +41,58 @@ public final class ShardAdmin {
     status = admin.getStatus();
   }
 
+  /** Returns what the home of {@code name} has. Its object can be a copy. */
   public ShardReport.Description describeName(String name) throws IOException {
+    return describeName(status.locateObject(name).id(), name);
+  }
+
+  private ShardReport.Description describeName(int shard, String name) throws IOException {
     return (ShardReport.Description)
-        inspectShard(
-            status.locateObject(name).id(), new ShardQuery.DescribeName(ObjectName.of(name)));
+        inspectShard(shard, new ShardQuery.DescribeName(ObjectName.of(name)));
+  }
+
+  /** Returns the atom or ref of {@code name} as its owner has it. */
+  public @Nullable StoredObject findObject(String name) throws IOException {
+    return describeAtOwner(name).object();
+  }
+
+  private ShardReport.Description describeAtOwner(String name) throws IOException {
+    List<ShardReport.Description> descriptions = new ArrayList<>();
+    Polling.waitUntil(
+        "the owner of the key",
+        LEADER_TIMEOUT,
+        () -> {
+          ShardReport.Description description = describeName(name);
+          Integer pool = description.pool();
+          descriptions.add(0, pool == null ? description : describeName(pool, name));
+          return Objects.equals(descriptions.get(0).pool(), pool) ? null : "it is in transit";
+        });
+    return descriptions.get(0);
+  }
+
+  /** Moves {@code name} to {@code destination}, a pool or its home, and waits until it is there. */
+  public void moveKey(String name, int destination) throws IOException {
+    int home = status.locateObject(name).id();
+    int poolCount = Math.min(status.shards().size(), MovedKeys.MAX_POOL_COUNT);
+    if (destination != home && (destination < 0 || destination >= poolCount)) {
+      throw new IllegalArgumentException(
+          "shard %d is neither a pool (0..%d) nor the key's home (%d)"
+              .formatted(destination, poolCount - 1, home));
+    }
+    Polling.waitUntil(
+        "the key to reach shard " + destination,
+        LEADER_TIMEOUT,
+        () -> {
+          int owner = Objects.requireNonNullElse(describeAtOwner(name).pool(), home);
+          if (owner == destination) {
+            return null;
+          }
+          AdminRequest request = new AdminRequest.MoveKey(owner, ObjectName.of(name), destination);
+          return Objects.requireNonNullElse(
+              trySend(owner, request, reply -> {}),
+              "shard %d keeps it. A key stays if it is stuck, has a TTL or exceeds 64 KiB, or if the receiver is unreachable or has a shortage"
+                  .formatted(owner));
+        });
   }
 
   public Reports inspectAllShards(ShardQuery query) throws IOException {

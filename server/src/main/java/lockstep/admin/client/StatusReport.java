@@ -53,7 +53,9 @@ public record StatusReport(
       @Nullable Long stateBytes,
       @Nullable Long bufferedValueCount,
       @Nullable Long heldDeliveryCount,
-      @Nullable Long pendingTransactionCount) {}
+      @Nullable Long pendingTransactionCount,
+      @Nullable Long adoptedKeyCount,
+      @Nullable Long moveCount) {}
 
   /** {@code connectionOptions} are inserted into the commands that the problems suggest. */
   public static StatusReport create(ClusterStatus status, String connectionOptions) {
@@ -105,7 +107,9 @@ public record StatusReport(
         getCount(shard, ShardStatistics::stateBytes),
         getCount(shard, ShardStatistics::bufferedValueCount),
         getCount(shard, ShardStatistics::heldDeliveryCount),
-        getCount(shard, ShardStatistics::pendingTransactionCount));
+        getCount(shard, ShardStatistics::pendingTransactionCount),
+        getCount(shard, ShardStatistics::adoptedKeyCount),
+        getCount(shard, ShardStatistics::moveCount));
   }
 
   private static @Nullable Long getCount(

@@ -68,7 +68,17 @@ public final class AdminSession implements InboundSession {
           .getShards()
           .executeOnHost(
               transfer.shard(), host -> transferLeadership(host, transfer.targetNodeId()));
+    } else if (request instanceof AdminRequest.MoveKey move) {
+      cluster.getShards().executeOnHost(move.shard(), host -> moveKey(host, move));
     }
+  }
+
+  private void moveKey(ShardHost host, AdminRequest.MoveKey move) {
+    Leadership leadership = host.getLeadership();
+    if (leadership != null) {
+      leadership.requestMove(move.key(), move.destination());
+    }
+    sendOutcome(leadership == null ? describeFollower(host) : null);
   }
 
   private void changeDescriptor(ClusterNode cluster, UnaryOperator<ClusterDescriptor> change) {

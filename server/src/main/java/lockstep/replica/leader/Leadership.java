@@ -246,6 +246,11 @@ public final class Leadership implements LeaderContext {
     outputs.addCompletion(completion);
   }
 
+  /** See {@link ShardLeader#requestMove}. */
+  public void requestMove(ObjectName key, int destination) {
+    execute(() -> shardLeader.requestMove(key, destination));
+  }
+
   /** As {@link #inspect}, but includes uncommitted changes. Any thread may use the result. */
   public Supplier<ShardReport> captureReport(ShardQuery query) {
     return shardLeader.inspect(query);

@@ -4,12 +4,16 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.object.ObjectSummary;
 import lockstep.shard.state.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -33,20 +37,43 @@ public final class ShardInspector {
                       new ObjectSummary(
                           channel.getName(), ObjectKind.CHANNEL, channel.getByteCount()))
               .toList();
-      return () -> listObjects(Stream.concat(objects.get(), channels.stream()), list);
+      List<ShardReport.MovedKey> movedKeys = listMovedKeys(state, list.prefix());
+      return () -> {
+        Set<ObjectName> movedNames =
+            movedKeys.stream().map(ShardReport.MovedKey::name).collect(Collectors.toSet());
+        Stream<ObjectSummary> unmoved =
+            objects.get().filter(object -> !movedNames.contains(object.name()));
+        return listObjects(Stream.concat(unmoved, channels.stream()), list, movedKeys);
+      };
     }
     if (query instanceof ShardQuery.DescribeName describe) {
       var channel = state.channels.findChannel(describe.name());
       ShardReport report =
           new ShardReport.Description(
               state.objects.findObject(describe.name()),
-              channel == null ? null : channel.createSummary(hostFinder));
+              channel == null ? null : channel.createSummary(hostFinder),
+              findPool(state, describe.name()));
       return () -> report;
     }
     List<ShardReport.Backlog> backlogs =
         findLargestBacklogs(state.channels, ((ShardQuery.Rank) query).maxBacklogCount());
     Supplier<List<ShardReport.KeyRate>> keyRates = keySampler.captureRates();
     return () -> new ShardReport.Rankings(backlogs, keyRates.get());
+  }
+
+  private static @Nullable Integer findPool(ShardState state, ObjectName name) {
+    int pool = state.adoptedKeys.isOwned(name) ? state.shard : state.movedKeys.findPool(name);
+    return pool == MovedKeys.NOT_MOVED ? null : pool;
+  }
+
+  private static List<ShardReport.MovedKey> listMovedKeys(ShardState state, byte[] prefix) {
+    return Stream.concat(state.movedKeys.getKeys().stream(), state.adoptedKeys.getKeys().stream())
+        .filter(name -> name.hasPrefix(prefix))
+        .map(
+            name ->
+                new ShardReport.MovedKey(
+                    name, state.objects.findSummary(name), !state.adoptedKeys.isOwned(name)))
+        .toList();
   }
 
   private static List<ShardReport.Backlog> findLargestBacklogs(ChannelTable table, int limit) {
@@ -71,7 +98,9 @@ public final class ShardInspector {
   }
 
   private static ShardReport listObjects(
-      Stream<ObjectSummary> objects, ShardQuery.ListObjects query) {
+      Stream<ObjectSummary> objects,
+      ShardQuery.ListObjects query,
+      List<ShardReport.MovedKey> movedKeys) {
     Comparator<ObjectSummary> byName = Comparator.comparing(ObjectSummary::name);
     PriorityQueue<ObjectSummary> first = new PriorityQueue<>(byName.reversed());
     int limit = Math.min(query.limit(), ShardQuery.MAX_LIMIT);
@@ -86,7 +115,8 @@ public final class ShardInspector {
                 first.remove();
               }
             });
-    return new ShardReport.ObjectList(first.stream().sorted(byName).toList(), matchCount[0]);
+    return new ShardReport.ObjectList(
+        first.stream().sorted(byName).toList(), matchCount[0], movedKeys);
   }
 
   private static boolean hasPrefix(byte[] name, byte[] prefix) {

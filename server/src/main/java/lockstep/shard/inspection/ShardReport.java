@@ -2,10 +2,13 @@ package lockstep.shard.inspection;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.channel.ChannelSummary;
@@ -17,13 +20,51 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ShardReport {
   /**
    * Answers {@link ShardQuery.ListObjects}. {@code matchCount} includes the objects past the limit.
+   * Neither it nor {@code objects} includes those of {@code movedKeys}.
    */
   @Tag(0)
-  record ObjectList(List<ObjectSummary> objects, long matchCount) implements ShardReport {}
+  record ObjectList(List<ObjectSummary> objects, long matchCount, List<MovedKey> movedKeys)
+      implements ShardReport {
+    /** Returns the first {@code limit} objects of {@code parts}, each once, with no moved key. */
+    public static ObjectList merge(List<? extends ShardReport> parts, int limit) {
+      List<ObjectSummary> objects = new ArrayList<>();
+      Map<ObjectName, MovedKey> movedKeys = new HashMap<>();
+      long matchCount = 0;
+      for (ShardReport part : parts) {
+        ObjectList list = (ObjectList) part;
+        objects.addAll(list.objects);
+        matchCount += list.matchCount;
+        for (MovedKey key : list.movedKeys) {
+          movedKeys.merge(key.name(), key, (first, second) -> first.isCopy() ? second : first);
+        }
+      }
+      // The shards answer at different times, so a key that moves can have two owners here.
+      objects.stream()
+          .filter(object -> object.kind() != ObjectKind.CHANNEL)
+          .forEach(object -> movedKeys.remove(object.name()));
+      List<ObjectSummary> movedObjects =
+          movedKeys.values().stream().flatMap(key -> Stream.ofNullable(key.object())).toList();
+      return new ObjectList(
+          Stream.concat(objects.stream(), movedObjects.stream())
+              .sorted(Comparator.comparing(ObjectSummary::name))
+              .limit(limit)
+              .toList(),
+          matchCount + movedObjects.size(),
+          List.of());
+    }
+  }
 
-  /** Answers {@link ShardQuery.DescribeName}. */
+  /** A key as its pool has it or, if {@code isCopy}, as its home last saw it. */
+  record MovedKey(ObjectName name, @Nullable ObjectSummary object, boolean isCopy) {}
+
+  /**
+   * Answers {@link ShardQuery.DescribeName}.
+   *
+   * @param pool the shard that has adopted the name. On any other shard {@code object} is a copy
+   */
   @Tag(1)
-  record Description(@Nullable StoredObject object, @Nullable ChannelSummary channel)
+  record Description(
+      @Nullable StoredObject object, @Nullable ChannelSummary channel, @Nullable Integer pool)
       implements ShardReport {}
 
   /** Answers {@link ShardQuery.Rank}. */

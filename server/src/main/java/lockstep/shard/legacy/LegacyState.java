@@ -221,6 +221,8 @@ public final class LegacyState {
         claims.copyClaims().size(),
         0,
         shared.bundleCount(),
+        0,
+        0,
         shared.topics());
   }
 

@@ -160,6 +160,8 @@ final class ShardStateMachine implements StateMachine {
             + state.sessions.countDeferredRequests(),
         links.stream().mapToLong(Link::getOutboxSize).sum(),
         state.bundles.getIds().size(),
+        state.adoptedKeys.getKeys().size(),
+        state.movedKeys.getMoveCount(),
         state.topics.measureUsage());
   }
 }

@@ -60,7 +60,8 @@ public final class MovedKeys {
     }
   }
 
-  private record Header(long lastMoveId, int awaitedPoolMask, boolean isSuspended) {}
+  private record Header(
+      long lastMoveId, long moveCount, int awaitedPoolMask, boolean isSuspended) {}
 
   private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
   private static final Codec<Move> MOVE_CODEC = Codec.of(Move.class);
@@ -73,6 +74,7 @@ public final class MovedKeys {
   private final KeyImages images;
   private final Map<ObjectName, Move> moves = new LinkedHashMap<>();
   private long lastMoveId;
+  private long moveCount;
 
   /** One bit for each pool that has not reported since the restart of its link. */
   private int awaitedPoolMask;
@@ -107,6 +109,10 @@ public final class MovedKeys {
 
   public Set<ObjectName> getKeys() {
     return Collections.unmodifiableSet(moves.keySet());
+  }
+
+  public long getMoveCount() {
+    return moveCount;
   }
 
   public boolean isSuspended() {
@@ -146,6 +152,7 @@ public final class MovedKeys {
         "move %d to pool %d is of a key that is claimed or not owned",
         lastMoveId + 1,
         pool);
+    moveCount++;
     moves.put(key, new Move(key, pool, ++lastMoveId, 0, /* isConfirmed= */ true));
     links.sendCommand(
         pool,
@@ -308,13 +315,14 @@ public final class MovedKeys {
   }
 
   public void capture(SnapshotWriter snapshot) {
-    snapshot.add(HEADER_CODEC, new Header(lastMoveId, awaitedPoolMask, isSuspended));
+    snapshot.add(HEADER_CODEC, new Header(lastMoveId, moveCount, awaitedPoolMask, isSuspended));
     snapshot.addAll(MOVE_CODEC, new ArrayList<>(moves.values()));
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
     Header header = snapshot.read(HEADER_CODEC);
     lastMoveId = header.lastMoveId();
+    moveCount = header.moveCount();
     awaitedPoolMask = header.awaitedPoolMask();
     isSuspended = header.isSuspended();
     snapshot.readAll(MOVE_CODEC).forEach(move -> moves.put(move.key(), move));

@@ -55,6 +55,11 @@ public final class ObjectTable {
     return record == null ? null : ObjectRecords.decodeObject(record);
   }
 
+  public @Nullable ObjectSummary findSummary(ObjectName name) {
+    byte[] record = records.getRecord(records.findSlot(name));
+    return record == null ? null : ObjectRecords.createSummary(record);
+  }
+
   /** Returns the stored size of {@code name} without copying it, or 0 if it is absent. */
   public int getRecordBytes(ObjectName name) {
     byte[] record = records.getRecord(records.findSlot(name));

@@ -54,7 +54,8 @@ class ReplicaStateTest {
           } else if (method.getName().equals("takeSealedBlocks")) {
             return List.of();
           }
-          return new ShardStatistics(0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
+          return new ShardStatistics(
+              0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
         });
   }
 
