@@ -211,7 +211,8 @@
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
         (let [run (HandlerRun/findCurrent)]
-          (handler-results/await-result delivery run (with-bindings* {HandlerRun/CONVEYED_RUN run} f delivery)))))))
+          (Var/pushThreadBindings {HandlerRun/CONVEYED_RUN run})
+          (handler-results/await-result delivery run (try (f delivery) (finally (Var/popThreadBindings)))))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
   (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)

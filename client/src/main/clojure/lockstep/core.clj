@@ -16,6 +16,7 @@
            (java.util.concurrent CompletableFuture CompletionException ExecutionException)
            (lockstep.client ClientOptions FailFast ClientTransactions LockstepClient)
            (lockstep.client.runtime OutcomeUnknownException)
+           (lockstep.client.channel RemoteChannel)
            (lockstep.handle AtomHandle ChannelHandle LockstepException Procedure ReferenceHandle Store
                             Transactions)))
 
@@ -27,7 +28,7 @@
 ;; `resolve-outcome` and the asynchronous forms, so the others refer only to classes of lockstep.handle.
 
 (defn- check-option-keys [options allowed-keys]
-  (when-let [unknown-keys (seq (remove (set allowed-keys) (keys options)))]
+  (when-let [unknown-keys (when (seq options) (seq (remove (set allowed-keys) (keys options))))]
     (throw (IllegalArgumentException.
             (str "unknown options " (vec unknown-keys) "; the options are " allowed-keys)))))
 
@@ -230,9 +231,11 @@
    (create-async (ref client name) initial-value options)))
 
 (defn delete-async!
-  "As `delete!` for an atom or a ref, but returns a `CompletableFuture` of nil."
+  "As `delete!`, but returns a `CompletableFuture` of nil."
   ^CompletableFuture [handle]
-  (execute-async handle Procedure/DELETE nil))
+  (if (instance? RemoteChannel handle)
+    (.deleteAsync ^RemoteChannel handle)
+    (execute-async handle Procedure/DELETE nil)))
 
 (defn add-watch-async!
   "As `add-watch`, but returns a `CompletableFuture` of nil, so that many watches share a round trip.

@@ -78,6 +78,9 @@
                         (handleResult [_ value] (finish [value port]))
                         (handleError [_ error] (finish error)))]
     (reify Selection$Clause
+      (checkEmptiness [_]
+        (when (instance? RemoteChannel clause)
+          (ChannelPort/checkEmptiness clause)))
       (start [_ selection]
         (boolean
          (cond

@@ -298,9 +298,15 @@ public sealed interface Operation {
   /**
    * Takes one value without waiting. Result: {@link Result.Taken}, {@link Result.WouldBlock}, or
    * {@link Result.Closed} under the condition of {@link ServerMessage.ChannelDrained}.
+   *
+   * @param takesValue false to get {@link Result.Done} in place of a value
    */
   @Tag(20)
-  record Poll(ObjectName channel) implements ChannelOperation {}
+  record Poll(ObjectName channel, boolean takesValue) implements ChannelOperation {
+    public Poll(ObjectName channel) {
+      this(channel, true);
+    }
+  }
 
   /**
    * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While

@@ -147,3 +147,18 @@
       (is (= :bound (take-value (a/go (binding [*label* :bound]
                                         (a/alts! [ready idle] :priority true)
                                         *label*))))))))
+
+(deftest ordered-call-on-many-channels-takes-from-the-first-ready-one
+  (let [channels (vec (repeatedly 40 #(lsa/chan *client* (create-name) 2)))
+        local (a/chan 1)
+        clauses (concat (subvec channels 0 20) [local] (subvec channels 20))
+        select #(a/alts!! clauses :priority true :default :none)]
+    (is (= [:none :default] (select)))
+    (a/close! (channels 39))
+    (a/>!! local :local)
+    (doseq [index [33 21 9]]
+      (a/put! (channels index) [index]))
+    (is (= [[9] (channels 9)] (select)))
+    (is (= {:buffered 1 :held 0} (select-keys (lsa/get-stats (channels 21)) [:buffered :held])))
+    (is (= [[:local local] [[21] (channels 21)] [[33] (channels 33)] [nil (channels 39)]]
+           (repeatedly 4 select)))))

@@ -158,6 +158,11 @@ public final class ChannelPort {
         TakeOutcome.createHandler(receiver));
   }
 
+  /** Implements {@link Selection.Clause#checkEmptiness} for a take. */
+  public static CompletableFuture<Boolean> checkEmptiness(RemoteChannel<?> channel) {
+    return channel.channels.core.checkEmptiness(channel.getName());
+  }
+
   /** Like {@link #startTakeClause}, for a put. */
   public static boolean startPutClause(
       RemoteChannel<?> channel, Selection selection, Object value, PortCallback callback) {

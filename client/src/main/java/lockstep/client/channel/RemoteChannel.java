@@ -158,6 +158,15 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Removes the channel with all its values. */
   @Override
   public void delete() {
+    startDeletion().await();
+  }
+
+  public CompletableFuture<@Nullable Void> deleteAsync() {
+    return startDeletion().toFuture();
+  }
+
+  private PendingResult<@Nullable Void> startDeletion() {
+    LocalTransaction.checkClusterAccess(this);
     // A later delivery may belong to a channel that has been created again.
     List<DeliveryLease> leases = channels.getHeldDeliveries().listLeases(name);
     Function<Result, @Nullable Void> decoder =
@@ -165,7 +174,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
           leases.forEach(DeliveryLease::revokeUnlessPinned);
           return null;
         };
-    execute(new Operation.DeleteChannel(name), "deleting ", decoder);
+    return channels.runtime.submit(
+        new Operation.DeleteChannel(name), () -> "deleting " + this, decoder);
   }
 
   /** Makes the shard {@link #delete} the channel once {@code ttl} has passed. Null is no limit. */

@@ -220,6 +220,13 @@ public final class ClientCore {
     commands.addTake(new Poll(commands, channel, timeoutNanos, handler), channel);
   }
 
+  /** Implements {@link Selection.Clause#checkEmptiness} for a take. */
+  public CompletableFuture<Boolean> checkEmptiness(ObjectName channel) {
+    EmptinessCheck check = new EmptinessCheck(commands, channel);
+    commands.addBounded(check, channel, 0);
+    return check.isEmpty;
+  }
+
   /**
    * Implements {@link Selection.Clause#start} for a take. {@code handler} is called only if the
    * clause wins, on any thread. The timeout applies to each round trip.

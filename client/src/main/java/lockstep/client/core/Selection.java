@@ -1,7 +1,9 @@
 package lockstep.client.core;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,14 @@ public final class Selection {
    */
   private static final int MAX_UNORDERED_PROBE_COUNT = 2;
 
+  /**
+   * With an order, each clause must be found not ready. After this many round trips the following
+   * takes are checked together, in groups that grow up to {@link #MAX_CHECK_COUNT}.
+   */
+  private static final int MAX_SERIAL_PROBE_COUNT = 4;
+
+  private static final int MAX_CHECK_COUNT = 1024;
+
   /** What the call promises about the clauses that do not win. */
   public enum Mode {
     /** Nothing: any ready clause may win. */
@@ -37,6 +47,14 @@ public final class Selection {
      * #resume} later.
      */
     boolean start(Selection selection);
+
+    /**
+     * Asks, with no effect, whether a take would find its channel empty. False means that it may
+     * not. Returns null for any other clause.
+     */
+    default @Nullable CompletableFuture<Boolean> checkEmptiness() {
+      return null;
+    }
   }
 
   final Mode mode;
@@ -49,6 +67,12 @@ public final class Selection {
   private final List<Runnable> parkActions = new ArrayList<>();
   private int startedCount;
   private int probeCount;
+
+  /** The checks of the clauses from {@link #startedCount} on. */
+  private final ArrayDeque<CompletableFuture<Boolean>> checks = new ArrayDeque<>(0);
+
+  /** Whether a check has found the channel of the starting clause empty. */
+  private boolean isKnownEmpty;
 
   private volatile boolean isParked;
 
@@ -96,6 +120,12 @@ public final class Selection {
   public void startClauses() {
     try {
       while (isActive && startedCount < clauses.size()) {
+        CompletableFuture<Boolean> check = findCheck();
+        if (check != null && !check.isDone()) {
+          var unused = check.thenRun(this::resume);
+          return;
+        }
+        isKnownEmpty = check != null && checks.remove().join();
         if (!clauses.get(startedCount++).start(this)) {
           return;
         }
@@ -112,6 +142,19 @@ public final class Selection {
     }
   }
 
+  /** Returns the check of the next clause, or null if the call does not use checks yet. */
+  private @Nullable CompletableFuture<Boolean> findCheck() {
+    if (checks.isEmpty() && mode != Mode.UNORDERED && probeCount >= MAX_SERIAL_PROBE_COUNT) {
+      int endIndex =
+          Math.min(clauses.size(), startedCount + Math.min(2 * probeCount, MAX_CHECK_COUNT));
+      for (Clause clause : clauses.subList(startedCount, endIndex)) {
+        CompletableFuture<Boolean> check = clause.checkEmptiness();
+        checks.add(check == null ? CompletableFuture.completedFuture(false) : check);
+      }
+    }
+    return checks.peek();
+  }
+
   /** Continues after a clause that is not ready. */
   void resume() {
     executor.execute(this::startClauses);
@@ -120,7 +163,8 @@ public final class Selection {
   /** Registers how a starting clause parks. Returns whether it should ask its shard before that. */
   boolean addRemoteClause(Runnable parkAction) {
     parkActions.add(parkAction);
-    return mode != Mode.UNORDERED || ++probeCount <= MAX_UNORDERED_PROBE_COUNT;
+    probeCount++;
+    return mode == Mode.UNORDERED ? probeCount <= MAX_UNORDERED_PROBE_COUNT : !isKnownEmpty;
   }
 
   /** Runs {@code action} when the call ends, before it gets its result, or now if it has ended. */

@@ -9,7 +9,10 @@ import lockstep.benchmark.workload.LoadSettings;
 
 /** Admits a task whenever fewer than the closed loop's limit are put but not acknowledged. */
 final class TaskWindow implements LoadGenerator.Admission {
-  private static final long POLL_INTERVAL_MICROS = 200;
+  private static final long MIN_POLL_INTERVAL_MICROS = 200;
+
+  /** For a large window, of which each thread's next poll delays only a small part. */
+  private static final long MAX_POLL_INTERVAL_MICROS = 1000;
 
   private final RunClock clock;
   private final LoadSettings load;
@@ -32,7 +35,11 @@ final class TaskWindow implements LoadGenerator.Admission {
       if (id.isPresent()) {
         return id;
       }
-      clock.sleepUntil(now + POLL_INTERVAL_MICROS);
+      clock.sleepUntil(
+          now
+              + Math.max(
+                  MIN_POLL_INTERVAL_MICROS,
+                  Math.min(load.inFlightCount() / 4, MAX_POLL_INTERVAL_MICROS)));
     }
     return OptionalLong.empty();
   }

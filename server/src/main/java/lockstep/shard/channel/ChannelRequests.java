@@ -72,9 +72,9 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.ReduceDemand reduction) {
       return reduceDemand(channel, session, reduction);
 
-    } else if (operation instanceof Operation.Poll) {
+    } else if (operation instanceof Operation.Poll poll) {
       endNotices(channel, session, 1);
-      return pollValue(channel, session);
+      return !poll.takesValue() && channel.hasValue() ? DONE : pollValue(channel, session);
 
     } else if (operation instanceof Operation.ReduceNotices reduction) {
       endNotices(channel, session, Math.max(reduction.count(), 0));
