@@ -94,6 +94,18 @@ public sealed interface Operation {
       this(call, keys, deliveries, putChannels, isOrdered, false, List.of(), List.of());
     }
 
+    Transact withPayload(byte[] payload) {
+      return new Transact(
+          new Call(call.bundleId(), payload),
+          keys,
+          deliveries,
+          putChannels,
+          isOrdered,
+          areKeysPredicted,
+          unadmittedPuts,
+          furtherDeliveries);
+    }
+
     public Transact withPredictedKeys() {
       return new Transact(
           call, keys, deliveries, putChannels, isOrdered, true, unadmittedPuts, furtherDeliveries);

@@ -67,6 +67,13 @@ public final class WireReader {
     return buffer[index] & 0xFF;
   }
 
+  /** Consumes the next byte if it is {@code expected}, and returns whether it was. */
+  public boolean trySkipByte(int expected) {
+    boolean isExpected = offset < limit && buffer[offset] == (byte) expected;
+    offset += isExpected ? 1 : 0;
+    return isExpected;
+  }
+
   public boolean readBoolean() {
     int value = readByte();
     if (value > 1) {

@@ -5,11 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
-import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.RequestRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.wire.MalformedDataException;
+import lockstep.wire.SpanBuffer;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,9 @@ public final class ForwardedClient implements ClientEndpoint {
   /** The time after which a packet's further messages wait for the client's next turn. */
   private static final long TURN_NANOS = 50_000;
 
-  /** The unhandled {@code messages} of a {@link ClientFrame} packet, which cost {@code cost}. */
-  private record Packet(int shard, WireReader messages, int cost, long arrivalNanos) {}
+  /** The unhandled {@code messages} of a packet, which cost {@code cost}. */
+  private record Packet(
+      int shard, WireReader messages, RequestRun run, int cost, long arrivalNanos) {}
 
   final ForwardedOutput output;
 
@@ -76,9 +78,9 @@ public final class ForwardedClient implements ClientEndpoint {
   }
 
   /** Like {@link #send(int, ServerMessage)}, for a few KiB of encoded messages. */
-  public void sendEncoded(int shard, byte[] buffer, int offset, int length) {
+  public void sendEncoded(int shard, SpanBuffer buffer, int firstSpan, int length) {
     if (isOpen) {
-      output.sendEncoded(shard, buffer, offset, length);
+      output.sendEncoded(shard, buffer, firstSpan, length);
     }
   }
 
@@ -178,14 +180,15 @@ public final class ForwardedClient implements ClientEndpoint {
       return;
     }
     long arrivalNanos = loop.nanoTime();
+    RequestRun run = new RequestRun();
     if (backlog.isEmpty()
         && share.canRunNow()
         && !output.isOverloaded()
-        && dispatchMessages(new Packet(shard, messages, cost, arrivalNanos))) {
+        && dispatchMessages(new Packet(shard, messages, run, cost, arrivalNanos))) {
       output.addHandledCost(shard, cost);
     } else {
       countWaitingInput(cost);
-      backlog.add(new Packet(shard, messages.copyRemainder(), cost, arrivalNanos));
+      backlog.add(new Packet(shard, messages.copyRemainder(), run, cost, arrivalNanos));
     }
     requestTurnForWork();
   }
@@ -279,7 +282,7 @@ public final class ForwardedClient implements ClientEndpoint {
     }
     ClientMessage.ShardMessage message;
     try {
-      message = ClientFrame.readMessage(packet.messages(), packet.shard());
+      message = packet.run().read(packet.messages(), packet.shard());
     } catch (MalformedDataException malformed) {
       hasSentMalformedMessage = true;
       output.requestDisconnect("it sent a malformed frame: " + malformed.getMessage());

@@ -1,12 +1,12 @@
 package lockstep.gateway;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import lockstep.exchange.MessageKind;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.QueueLimits;
 import lockstep.protocol.ServerMessage;
+import lockstep.wire.SpanBuffer;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,7 @@ final class ForwardedOutput {
     handledShard = shard;
     handledCost += cost;
     if (handledCost >= Upstreams.CREDIT_BATCH_BYTES) {
-      copyEncoded(shard, NO_BYTES, 0, 0);
+      copyEncoded(shard, NO_BYTES);
     }
   }
 
@@ -102,11 +102,14 @@ final class ForwardedOutput {
     }
   }
 
-  void sendEncoded(int shard, byte[] buffer, int offset, int length) {
+  void sendEncoded(int shard, SpanBuffer buffer, int firstSpan, int length) {
     if (backlog.isEmpty() && canEncode(length)) {
-      copyEncoded(shard, buffer, offset, length);
+      buffer.copyChain(firstSpan, startEnvelope(shard));
+      finishEnvelope(length);
     } else {
-      addToBacklog(new Output(shard, null, Arrays.copyOfRange(buffer, offset, offset + length)));
+      WireWriter copy = new WireWriter(length);
+      buffer.copyChain(firstSpan, copy);
+      addToBacklog(new Output(shard, null, copy.toByteArray()));
     }
   }
 
@@ -123,7 +126,7 @@ final class ForwardedOutput {
 
   void handleTick() {
     if (handledCost > 0) {
-      copyEncoded(handledShard, NO_BYTES, 0, 0);
+      copyEncoded(handledShard, NO_BYTES);
     }
     if (unread.getBytes() < MemoryAccount.GRANULE_BYTES) {
       lastProgressNanos = loop.nanoTime();
@@ -161,7 +164,7 @@ final class ForwardedOutput {
       Output output = backlog.remove();
       waiting.addBytes(-output.countBytes());
       if (output.message() == null) {
-        copyEncoded(output.shard(), output.encodedMessages(), 0, output.encodedMessages().length);
+        copyEncoded(output.shard(), output.encodedMessages());
       } else {
         encode(output.shard(), output.message());
       }
@@ -184,9 +187,9 @@ final class ForwardedOutput {
     finishEnvelope(body.size() - startOffset);
   }
 
-  private void copyEncoded(int shard, byte[] buffer, int offset, int length) {
-    startEnvelope(shard).writeRaw(buffer, offset, length);
-    finishEnvelope(length);
+  private void copyEncoded(int shard, byte[] messages) {
+    startEnvelope(shard).writeRaw(messages, 0, messages.length);
+    finishEnvelope(messages.length);
   }
 
   private WireWriter startEnvelope(int shard) {

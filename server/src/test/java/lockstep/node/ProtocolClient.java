@@ -10,13 +10,13 @@ import lockstep.protocol.ClientFrame;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.ReplyRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.transport.Address;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
-import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 
@@ -99,8 +99,8 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
     if (!handshake.isDone()) {
       handshake.complete(HandshakeReply.CODEC.read(reader));
     }
-    while (reader.hasRemaining()) {
-      messages.add(Codec.of(ServerMessage.class).read(reader));
+    for (ReplyRun replies = new ReplyRun(); reader.hasRemaining(); ) {
+      messages.add(replies.read(reader));
     }
   }
 

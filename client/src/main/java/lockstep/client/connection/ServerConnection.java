@@ -5,13 +5,13 @@ import java.util.Objects;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.ReplyRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
-import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,6 @@ public final class ServerConnection implements ConnectionHandler {
   /** The same for a socket that has not opened; a new attempt avoids TCP's growing backoff. */
   private static final int MAX_CONNECTING_TICK_COUNT = 2 * ConnectionPool.TICKS_PER_HEARTBEAT;
 
-  private static final Codec<ServerMessage> CODEC = Codec.of(ServerMessage.class);
-
   /** Receives the events of a connection. */
   interface Listener {
     /** Returns why the server is unacceptable, or null. */
@@ -45,6 +43,7 @@ public final class ServerConnection implements ConnectionHandler {
   private final EventLoop loop;
   private final long expectedClusterId;
   private final Listener listener;
+  private final ReplyRun replies = new ReplyRun();
   private @Nullable Connection connection;
   private @Nullable FrameWindow window;
   private HandshakeReply.@Nullable Accepted server;
@@ -129,7 +128,7 @@ public final class ServerConnection implements ConnectionHandler {
       handleHandshakeReply(HandshakeReply.CODEC.read(reader));
     }
     while (!isClosed && reader.hasRemaining()) {
-      ServerMessage message = CODEC.read(reader);
+      ServerMessage message = replies.read(reader);
       if (message instanceof GatewayStatus newStatus) {
         status = newStatus;
         openWindow.setLimited(!status.acceptsDirectTraffic());

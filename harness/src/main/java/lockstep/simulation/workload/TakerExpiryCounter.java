@@ -5,18 +5,17 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import lockstep.protocol.HandshakeReply;
+import lockstep.protocol.ReplyRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.transport.Address;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
-import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
 
 /** The network of one client. It counts the expiries of a taker that the servers report. */
 final class TakerExpiryCounter implements Network {
-  private static final Codec<ServerMessage> CODEC = Codec.of(ServerMessage.class);
 
   private record SessionKey(int shard, long sessionId) {}
 
@@ -51,6 +50,7 @@ final class TakerExpiryCounter implements Network {
 
   private final class CountingHandler implements ConnectionHandler {
     private final ConnectionHandler handler;
+    private final ReplyRun replies = new ReplyRun();
     private boolean hasHandshakeReply;
 
     CountingHandler(ConnectionHandler handler) {
@@ -65,7 +65,7 @@ final class TakerExpiryCounter implements Network {
         var unused = HandshakeReply.CODEC.read(reader);
       }
       while (reader.hasRemaining()) {
-        ServerMessage message = CODEC.read(reader);
+        ServerMessage message = replies.read(reader);
         if (message instanceof ServerMessage.Attached attached) {
           recordEpoch(attached.shard(), attached.sessionId(), attached.takerEpoch());
         } else if (message instanceof ServerMessage.TakerExpired expired) {

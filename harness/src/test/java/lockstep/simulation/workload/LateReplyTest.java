@@ -12,12 +12,12 @@ import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.Handshake;
 import lockstep.protocol.HandshakeReply;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.ReplyRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Socket;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
-import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,8 +47,8 @@ class LateReplyTest {
       if (handshakeReply == null) {
         handshakeReply = HandshakeReply.CODEC.read(reader);
       }
-      while (reader.hasRemaining()) {
-        messages.add(Codec.of(ServerMessage.class).read(reader));
+      for (ReplyRun replies = new ReplyRun(); reader.hasRemaining(); ) {
+        messages.add(replies.read(reader));
       }
     }
 

@@ -1,22 +1,23 @@
 package lockstep.replica.leader;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import lockstep.gateway.ForwardedClient;
+import lockstep.protocol.ReplyRun;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
-import lockstep.wire.Codec;
-import lockstep.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
+import lockstep.wire.SpanBuffer;
 
 /**
  * The messages to clients and the completions that wait for one commit, in order. A small message
- * is encoded at once, while its objects are in the CPU cache, and consecutive ones for one client
- * leave as one run. A large one shares its value with the state until its client has room for it.
+ * is encoded at once, while its objects are in the CPU cache, and those for one client leave as one
+ * run. A large one shares its value with the state until its client has room for it.
  */
 final class HeldOutputs {
-  private static final Codec<ServerMessage> CODEC = Codec.of(ServerMessage.class);
   private static final int OUTPUT_OVERHEAD_BYTES = 64;
+  private static final int RUN_OVERHEAD_BYTES = 192;
 
   /** Size from which a value is not copied, and counts against its client while it is held. */
   private static final int LARGE_VALUE_BYTES = 1024;
@@ -27,34 +28,64 @@ final class HeldOutputs {
   /** Bounds the copies of values, of which one input can emit any number. */
   private static final int MAX_ENCODED_BYTES = 256 << 10;
 
-  /** A message, a {@link Completion} without a client, or a run if {@link #item} is null. */
-  private static final class Output {
-    final @Nullable ForwardedClient client;
-    final @Nullable Object item;
+  private interface Output {
+    void release(int shard);
 
-    /** The length of a run, or what a message counts against its client. */
-    int byteCount;
+    default void discard() {}
+  }
 
-    Output(@Nullable ForwardedClient client, @Nullable Object item, int byteCount) {
+  private final class Run implements Output {
+    final ForwardedClient client;
+    final ReplyRun encoder = new ReplyRun();
+    final int firstSpan = encodedMessages.extendChain(SpanBuffer.NO_SPAN);
+    int lastSpan = firstSpan;
+    int length;
+
+    Run(ForwardedClient client) {
       this.client = client;
-      this.item = item;
-      this.byteCount = byteCount;
     }
 
-    void endHold() {
-      if (client != null && item != null && byteCount > 0) {
-        client.addHeldBytes(-byteCount);
-      }
+    @Override
+    public void release(int shard) {
+      client.sendEncoded(shard, encodedMessages, firstSpan, length);
+    }
+  }
+
+  private record Message(ForwardedClient client, ServerMessage message, int countedBytes)
+      implements Output {
+    @Override
+    public void release(int shard) {
+      client.send(shard, message);
+      discard();
+    }
+
+    @Override
+    public void discard() {
+      client.addHeldBytes(-countedBytes);
+    }
+  }
+
+  private record HeldCompletion(Completion completion) implements Output {
+    @Override
+    public void release(int shard) {
+      completion.run();
+    }
+
+    @Override
+    public void discard() {
+      completion.onDropped().run();
     }
   }
 
   private final List<Output> outputs = new ArrayList<>();
 
-  /** The runs, back to back. */
-  final WireWriter encodedMessages;
+  /** By client, the run that is its last output. */
+  private final Map<ForwardedClient, Run> openRuns = new HashMap<>();
+
+  final SpanBuffer encodedMessages;
 
   /** {@code encodedMessages} is an empty buffer. */
-  HeldOutputs(WireWriter encodedMessages) {
+  HeldOutputs(SpanBuffer encodedMessages) {
     this.encodedMessages = encodedMessages;
   }
 
@@ -67,7 +98,8 @@ final class HeldOutputs {
     }
     int countedBytes = valueBytes < LARGE_VALUE_BYTES ? 0 : valueBytes;
     client.addHeldBytes(countedBytes);
-    outputs.add(new Output(client, message, countedBytes));
+    openRuns.remove(client);
+    outputs.add(new Message(client, message, countedBytes));
     // Only the reply to a read or a scan has a copy of its own.
     boolean hasCopy =
         message instanceof ServerMessage.ReadReply || message instanceof ServerMessage.ScanReply;
@@ -75,48 +107,35 @@ final class HeldOutputs {
   }
 
   private int encodeMessage(ForwardedClient client, ServerMessage message) {
-    int startOffset = encodedMessages.size();
-    CODEC.write(encodedMessages, message);
-    int length = encodedMessages.size() - startOffset;
-    Output last = outputs.isEmpty() ? null : outputs.get(outputs.size() - 1);
-    if (last != null
-        && last.item == null
-        && client.equals(last.client)
-        && last.byteCount < FULL_RUN_BYTES) {
-      last.byteCount += length;
-      return length;
+    Run run = openRuns.get(client);
+    int overheadBytes = 0;
+    if (run == null || run.length >= FULL_RUN_BYTES) {
+      run = new Run(client);
+      openRuns.put(client, run);
+      outputs.add(run);
+      overheadBytes = RUN_OVERHEAD_BYTES;
     }
-    outputs.add(new Output(client, null, length));
-    return OUTPUT_OVERHEAD_BYTES + length;
+    run.lastSpan = encodedMessages.extendChain(run.lastSpan);
+    int startOffset = encodedMessages.size();
+    run.encoder.write(encodedMessages.getWriter(), message);
+    int length = encodedMessages.size() - startOffset;
+    run.length += length;
+    return overheadBytes + length;
   }
 
   /** Returns the memory that holding {@code completion} takes. */
   int addCompletion(Completion completion) {
-    outputs.add(new Output(null, completion, 0));
+    outputs.add(new HeldCompletion(completion));
     return OUTPUT_OVERHEAD_BYTES;
   }
 
   void release(int shard) {
-    int offset = 0;
     for (Output output : outputs) {
-      if (output.item instanceof Completion completion) {
-        completion.run();
-      } else if (output.client != null && output.item == null) {
-        output.client.sendEncoded(shard, encodedMessages.getBuffer(), offset, output.byteCount);
-        offset += output.byteCount;
-      } else if (output.client != null && output.item instanceof ServerMessage message) {
-        output.client.send(shard, message);
-        output.endHold();
-      }
+      output.release(shard);
     }
   }
 
   void discard() {
-    for (Output output : outputs) {
-      output.endHold();
-      if (output.item instanceof Completion completion) {
-        completion.onDropped().run();
-      }
-    }
+    outputs.forEach(Output::discard);
   }
 }

@@ -8,6 +8,7 @@ import lockstep.replica.context.OutputBatch;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkMessage;
+import lockstep.wire.SpanBuffer;
 import lockstep.wire.WireWriter;
 
 /**
@@ -29,13 +30,13 @@ final class OutputQueue {
   private final int shard;
   private final ReplicaContext context;
   private final OutputBatch batch;
-  private final ArrayDeque<WireWriter> spareBuffers = new ArrayDeque<>();
+  private final ArrayDeque<SpanBuffer> spareBuffers = new ArrayDeque<>();
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
 
   /** Encoded at once, while their objects are in the CPU cache. */
   private final WireWriter unsealedLinkMessages = new WireWriter();
 
-  private HeldOutputs unsealedOutputs = new HeldOutputs(new WireWriter());
+  private HeldOutputs unsealedOutputs = new HeldOutputs(new SpanBuffer());
   private long unsealedBytes;
   private long heldBytes;
   private long sealedIndex;
@@ -94,7 +95,7 @@ final class OutputQueue {
     unsealedLinkMessages.clear();
     heldBytes += entryBytes;
     unsealedOutputs =
-        new HeldOutputs(spareBuffers.isEmpty() ? new WireWriter() : spareBuffers.pop());
+        new HeldOutputs(spareBuffers.isEmpty() ? new SpanBuffer() : spareBuffers.pop());
     unsealedBytes = 0;
   }
 
