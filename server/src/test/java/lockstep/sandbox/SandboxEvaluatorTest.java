@@ -240,6 +240,25 @@ class SandboxEvaluatorTest {
   }
 
   @Test
+  void callReadsTheStoredValueAndNotTheLastWrittenOne() {
+    CapturedCall increment = encodeSwap(compile("#(update % :count inc)"));
+    Object stored = compile("{:count 1 :text \"long enough to be kept decoded\"}");
+    Object written = getResult(sandbox.evaluate(increment, stored));
+    assertThat(getResult(sandbox.evaluate(increment, stored))).isEqualTo(written);
+    assertThat(getResult(sandbox.evaluate(increment, written)))
+        .isEqualTo(compile("{:count 3 :text \"long enough to be kept decoded\"}"));
+  }
+
+  @Test
+  void modifiedArrayOfAFailedCallReachesNoLaterCall() {
+    Object stored = getResult(sandbox.evaluate(encodeSwap(compile("(fn [_] [(long-array 32)])")), 0));
+    SandboxFixture.getFailure(
+        sandbox.evaluate(encodeSwap(compile("#(do (aset-long (% 0) 0 7) (/ 1 0))")), stored));
+    assertThat(getResult(sandbox.evaluate(encodeSwap(compile("#(first (% 0))")), stored)))
+        .isEqualTo(0L);
+  }
+
+  @Test
   void multimethodCachesACharacterAfterManyOtherValues() {
     Object function =
         compile(

@@ -359,10 +359,11 @@ public final class IsolatedEvaluator implements Evaluator {
 
     @Override
     public @Nullable Object decodeState(ObjectName name, byte[] bytes) {
-      if (bytes.length < DecodedValueCache.MIN_VALUE_BYTES) {
-        return decodeValue(bytes);
-      }
       meter.addInputBytes(bytes.length);
+      if (bytes.length < DecodedValueCache.MIN_VALUE_BYTES) {
+        CodedValue recent = RecentWrites.findValue(name, bytes);
+        return recent != null ? recent.value() : ownBundle.getValueCodec().decode(bytes);
+      }
       CodedValue coded = valueCache.find(name, bytes);
       if (coded == null) {
         coded = ownBundle.getValueCodec().decodeAndClassify(bytes);
@@ -379,7 +380,9 @@ public final class IsolatedEvaluator implements Evaluator {
     @Override
     public CodedValue encodeState(ObjectName name, @Nullable Object value, int storedLength) {
       if (storedLength < DecodedValueCache.MIN_VALUE_BYTES) {
-        return encodeAndClassify(value);
+        CodedValue coded = encodeAndClassify(value);
+        RecentWrites.offerValue(name, coded);
+        return coded;
       }
       CodedValue previous = valueCache.findLatest(name);
       CodedValue coded =

@@ -2,11 +2,8 @@ package lockstep.shard.object;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
-import lockstep.protocol.ObjectName;
 
 /**
  * Chooses the watch events that a full buffer drops, so that a busy object displaces no quiet one.
@@ -14,6 +11,14 @@ import lockstep.protocol.ObjectName;
 final class WatchEviction {
   /** Nobody confirms the events of a deleted object, so only this fraction of them is protected. */
   private static final int DELETED_SHARE_DIVISOR = 32;
+
+  /** The buffered events of one name. */
+  private static final class Usage {
+    /** Of the events after the last deletion. */
+    long size;
+
+    long deletionVersion;
+  }
 
   private WatchEviction() {}
 
@@ -24,33 +29,35 @@ final class WatchEviction {
    */
   static List<WatchTable.Event> removeExcess(
       ArrayDeque<WatchTable.Event> events, ToLongFunction<WatchTable.Event> getSize, long maxSize) {
-    Map<ObjectName, Long> objectSizes = new HashMap<>();
-    Map<ObjectName, Long> deletionVersions = new HashMap<>();
+    LastNameMap<Usage> usages = new LastNameMap<>(unused -> new Usage());
     long existingSize = 0;
     long deletedSize = 0;
     for (WatchTable.Event event : events) {
-      long objectSize = objectSizes.merge(event.name(), getSize.applyAsLong(event), Long::sum);
-      existingSize += getSize.applyAsLong(event);
+      Usage usage = usages.getValue(event.name());
+      long size = getSize.applyAsLong(event);
+      usage.size += size;
+      existingSize += size;
       if (event.value() == null) {
-        objectSizes.remove(event.name());
-        deletionVersions.put(event.name(), event.version());
-        existingSize -= objectSize;
-        deletedSize += objectSize;
+        existingSize -= usage.size;
+        deletedSize += usage.size;
+        usage.size = 0;
+        usage.deletionVersion = event.version();
       }
     }
+    long objectCount = usages.getValues().stream().filter(usage -> usage.size > 0).count();
+    long share = maxSize / Math.max(1, objectCount);
     List<WatchTable.Event> removed = new ArrayList<>();
     for (int count = events.size(); count > 0; count--) {
       WatchTable.Event event = events.removeFirst();
+      Usage usage = usages.getValue(event.name());
       long size = getSize.applyAsLong(event);
-      boolean isDeleted = event.version() <= deletionVersions.getOrDefault(event.name(), 0L);
+      boolean isDeleted = event.version() <= usage.deletionVersion;
       if (isDeleted
           && deletedSize > Math.max(maxSize - existingSize, maxSize / DELETED_SHARE_DIVISOR)) {
         deletedSize -= size;
         removed.add(event);
-      } else if (!isDeleted
-          && existingSize > maxSize
-          && objectSizes.getOrDefault(event.name(), 0L) > maxSize / objectSizes.size()) {
-        objectSizes.merge(event.name(), -size, Long::sum);
+      } else if (!isDeleted && existingSize > maxSize && usage.size > share) {
+        usage.size -= size;
         existingSize -= size;
         removed.add(event);
       } else {

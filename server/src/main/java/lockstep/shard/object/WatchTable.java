@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -83,11 +82,24 @@ public final class WatchTable {
 
   private static final class WatchedObject {
     final LongLinkedOpenHashSet sessionIds = new LongLinkedOpenHashSet(1);
+
+    /** Its events share this instance. */
+    final ObjectName name;
+
     long version;
 
-    WatchedObject(long version) {
+    WatchedObject(ObjectName name, long version) {
+      this.name = name;
       this.version = version;
     }
+  }
+
+  /** How far a scan from the newest event has got for one name. */
+  private static final class ScanState {
+    static final long UNKNOWN = -1;
+
+    long confirmedVersion = UNKNOWN;
+    boolean isReleased;
   }
 
   private record WatchImage(ObjectName name, long version, List<Long> sessionIds) {}
@@ -131,19 +143,24 @@ public final class WatchTable {
       ToLongFunction<ObjectName> findConfirmedVersion,
       Predicate<WatchPosition> isDeletionConfirmed) {
     List<WatchPosition> positions = new ArrayList<>();
-    Map<ObjectName, Long> versions = new HashMap<>();
+    LastNameMap<ScanState> states = new LastNameMap<>(unused -> new ScanState());
     for (Iterator<Event> iterator = events.descendingIterator(); iterator.hasNext(); ) {
       Event event = iterator.next();
+      ScanState state = states.getValue(event.name());
       if (event.value() == null) {
-        versions.put(event.name(), 0L);
+        state.confirmedVersion = 0;
         WatchPosition deletion = new WatchPosition(event.name(), event.version());
         if (isDeletionConfirmed.test(deletion)) {
           positions.add(deletion);
         }
-      } else if (event.version()
-          <= versions.computeIfAbsent(event.name(), findConfirmedVersion::applyAsLong)) {
+        continue;
+      }
+      if (state.confirmedVersion == ScanState.UNKNOWN) {
+        state.confirmedVersion = findConfirmedVersion.applyAsLong(event.name());
+      }
+      if (event.version() <= state.confirmedVersion) {
         positions.add(new WatchPosition(event.name(), event.version()));
-        versions.put(event.name(), 0L);
+        state.confirmedVersion = 0;
       }
     }
     return positions;
@@ -156,15 +173,13 @@ public final class WatchTable {
   public void releaseEvents(List<WatchPosition> positions) {
     LongSet versions = new LongOpenHashSet();
     positions.forEach(position -> versions.add(position.version()));
-    Set<ObjectName> releasedNames = new HashSet<>();
+    LastNameMap<ScanState> states = new LastNameMap<>(unused -> new ScanState());
     for (int count = events.size(); count > 0; count--) {
       Event event = events.removeLast();
-      if (versions.contains(event.version())) {
-        releasedNames.add(event.name());
-      } else if (event.value() == null) {
-        releasedNames.remove(event.name());
-      }
-      if (releasedNames.contains(event.name())) {
+      ScanState state = states.getValue(event.name());
+      state.isReleased =
+          (state.isReleased && event.value() != null) || versions.contains(event.version());
+      if (state.isReleased) {
         bufferedBytes -= event.countBytes();
       } else {
         events.addFirst(event);
@@ -213,7 +228,7 @@ public final class WatchTable {
 
   public void addWatch(long sessionId, ObjectName name) {
     WatchedObject watched =
-        watchedObjects.computeIfAbsent(name, unused -> new WatchedObject(++lastVersion));
+        watchedObjects.computeIfAbsent(name, unused -> new WatchedObject(name, ++lastVersion));
     if (!watched.sessionIds.contains(sessionId)) {
       watchBytes += estimateWatchBytes(name, watched);
       watched.sessionIds.add(sessionId);
@@ -261,7 +276,7 @@ public final class WatchTable {
     if (watched == null) {
       return;
     }
-    Event event = new Event(name, watched.version, ++lastVersion, value);
+    Event event = new Event(watched.name, watched.version, ++lastVersion, value);
     watched.version = event.version();
     bufferEvent(event);
     limitBuffer();
@@ -345,7 +360,7 @@ public final class WatchTable {
   public void restore(SnapshotReader snapshot) throws IOException {
     lastVersion = snapshot.read(VERSION_CODEC);
     for (WatchImage image : snapshot.readAll(WATCH_CODEC)) {
-      watchedObjects.put(image.name(), new WatchedObject(image.version()));
+      watchedObjects.put(image.name(), new WatchedObject(image.name(), image.version()));
       image.sessionIds().forEach(sessionId -> addWatch(sessionId, image.name()));
     }
     snapshot.readAll(EVENT_CODEC).forEach(this::bufferEvent);

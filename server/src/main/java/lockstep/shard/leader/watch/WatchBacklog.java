@@ -1,5 +1,6 @@
 package lockstep.shard.leader.watch;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -63,14 +64,21 @@ final class WatchBacklog {
 
   WatchTable.@Nullable Event pollEvent() {
     WatchTable.Event event = events.poll();
-    if (event == null) {
-      return null;
+    if (event != null) {
+      releaseEvent(event);
     }
-    eventBytes -= event.countBytes();
-    referenceCounts.merge(event, -1, Integer::sum);
-    boolean isLastReference = referenceCounts.remove(event, 0);
-    account.addBytes(-REFERENCE_BYTES - (isLastReference ? event.estimateHeapBytes() : 0));
     return event;
+  }
+
+  private void releaseEvent(WatchTable.Event event) {
+    eventBytes -= event.countBytes();
+    int referenceCount = requireNonNull(referenceCounts.get(event));
+    if (referenceCount == 1) {
+      referenceCounts.remove(event);
+    } else {
+      referenceCounts.put(event, referenceCount - 1);
+    }
+    account.addBytes(-REFERENCE_BYTES - (referenceCount == 1 ? event.estimateHeapBytes() : 0));
   }
 
   void markStale(ObjectName name) {
@@ -98,15 +106,20 @@ final class WatchBacklog {
 
   /** Keeps only the events that {@code filter} accepts, and no stale name. */
   void retainEvents(Predicate<WatchTable.Event> filter) {
-    List<WatchTable.Event> retained = events.stream().filter(filter).toList();
-    clear();
-    retained.forEach(this::addEvent);
-  }
-
-  void clear() {
-    collapseEvents();
+    for (int count = events.size(); count > 0; count--) {
+      WatchTable.Event event = events.removeFirst();
+      if (filter.test(event)) {
+        events.addLast(event);
+      } else {
+        releaseEvent(event);
+      }
+    }
     while (!staleNames.isEmpty()) {
       pollStaleName();
     }
+  }
+
+  void clear() {
+    retainEvents(event -> false);
   }
 }
