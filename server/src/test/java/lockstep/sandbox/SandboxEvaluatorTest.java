@@ -251,7 +251,8 @@ class SandboxEvaluatorTest {
 
   @Test
   void modifiedArrayOfAFailedCallReachesNoLaterCall() {
-    Object stored = getResult(sandbox.evaluate(encodeSwap(compile("(fn [_] [(long-array 32)])")), 0));
+    Object stored =
+        getResult(sandbox.evaluate(encodeSwap(compile("(fn [_] [(long-array 32)])")), 0));
     SandboxFixture.getFailure(
         sandbox.evaluate(encodeSwap(compile("#(do (aset-long (% 0) 0 7) (/ 1 0))")), stored));
     assertThat(getResult(sandbox.evaluate(encodeSwap(compile("#(first (% 0))")), stored)))

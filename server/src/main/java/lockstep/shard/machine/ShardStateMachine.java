@@ -44,8 +44,8 @@ final class ShardStateMachine implements StateMachine {
     if (legacy != null && legacy.applyUntilCurrentFormat(reader)) {
       convertState();
     }
-    while (reader.hasRemaining()) {
-      Command command = Command.CODEC.read(reader);
+    for (CommandReader commands = new CommandReader(state, reader); commands.hasRemaining(); ) {
+      Command command = commands.readCommand();
       command.applyTo(state);
       if (command instanceof Command.InstallBundle install) {
         preloadBundle(install.id());

@@ -100,11 +100,13 @@ final class ObjectRecords {
   }
 
   static StoredObject decodeObject(byte[] record) {
-    WireReader reader = readAfterName(record);
-    Attributes attributes = readAttributes(reader);
-    byte[] value = Arrays.copyOfRange(record, reader.getOffset(), getContentEnd(record));
+    Attributes attributes = readAttributes(readAfterName(record));
     return new StoredObject(
-        attributes.kind(), value, attributes.validator(), attributes.metadata());
+        attributes.kind(), copyValue(record), attributes.validator(), attributes.metadata());
+  }
+
+  static byte[] copyValue(byte[] record) {
+    return Arrays.copyOfRange(record, getValueOffset(record), getContentEnd(record));
   }
 
   static @Nullable Call decodeValidator(byte[] record) {

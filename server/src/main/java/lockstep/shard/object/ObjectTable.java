@@ -60,6 +60,12 @@ public final class ObjectTable {
     return record == null ? null : ObjectRecords.createSummary(record);
   }
 
+  /** Returns a copy of the value of {@code name}, or null if it is absent. */
+  public byte @Nullable [] findValue(ObjectName name) {
+    byte[] record = records.getRecord(records.findSlot(name));
+    return record == null ? null : ObjectRecords.copyValue(record);
+  }
+
   /** Returns the stored size of {@code name} without copying it, or 0 if it is absent. */
   public int getRecordBytes(ObjectName name) {
     byte[] record = records.getRecord(records.findSlot(name));

@@ -26,6 +26,6 @@ public record Outcome(
   static byte[] readFirstValue(Effects effects, ObjectTable objects) {
     ObjectWrite write = effects.writes().get(0);
     byte[] value = write.findValue();
-    return value != null ? value : requireNonNull(objects.findObject(write.name())).value();
+    return value != null ? value : requireNonNull(objects.findValue(write.name()));
   }
 }

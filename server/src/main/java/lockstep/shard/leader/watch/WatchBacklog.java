@@ -1,6 +1,7 @@
 package lockstep.shard.leader.watch;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
