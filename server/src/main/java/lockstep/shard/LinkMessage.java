@@ -169,6 +169,10 @@ public sealed interface LinkMessage {
   @Tag(100)
   record EndTurn(long transactionId, ObjectName channel) implements LinkMessage {}
 
+  /** The refresh of {@code key} waits for a grant to unreachable {@code shard}. It is a hint. */
+  @Tag(160)
+  record RefreshStuck(ObjectName key, int shard) implements LinkMessage {}
+
   /** Asks for the code of a forwarded call, or of a validator that {@link Granted} carried. */
   @Tag(9)
   record FetchBundle(BundleId id) implements LinkMessage {}

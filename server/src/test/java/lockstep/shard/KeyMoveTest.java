@@ -63,10 +63,25 @@ class KeyMoveTest {
                 && envelope.message() instanceof LinkMessage.Deliver);
   }
 
+  /** The origin of an ordered call is its coordinator, wherever its further keys are. */
+  private long appendFromOtherShard(String suffix) {
+    return sendOrderedCall(otherClient, otherKey, suffix);
+  }
+
+  private long sendOrderedCall(TestClient client, ObjectName firstKey, String suffix) {
+    return client.send(
+        new Operation.Transact(
+            fixture.evaluator.createCall(null, run -> run.append(key, suffix)),
+            List.of(firstKey),
+            List.of(),
+            List.of(),
+            true));
+  }
+
   /** Returns once a write of the key has committed on another shard, and its owner lacks it. */
   private void commitElsewhere(String suffix, int owner) {
     holdCommands(OTHER, owner);
-    long sequence = otherClient.append(suffix, otherKey, key);
+    long sequence = appendFromOtherShard(suffix);
     fixture.settle();
     assertThat(otherClient.results.get(sequence)).isInstanceOf(Result.Returned.class);
   }
@@ -146,13 +161,7 @@ class KeyMoveTest {
     for (int index = 0; index < 60; index++) {
       String suffix = index + ",";
       expected.append(suffix);
-      homeClient.send(
-          new Operation.Transact(
-              fixture.evaluator.createCall(null, run -> run.append(key, suffix)),
-              List.of(key),
-              List.of(),
-              List.of(),
-              true));
+      sendOrderedCall(homeClient, key, suffix);
       fixture.requestMove(key, index % 3);
       int roundCount = index % 4;
       int[] count = {0};
@@ -171,7 +180,7 @@ class KeyMoveTest {
     long readId = homeClient.read(key);
     long watch = homeClient.send(new Operation.Watch(key));
     fixture.settle();
-    assertThat(homeClient.messages).isEmpty();
+    assertThat(homeClient.messages).allMatch(ServerMessage.PoolHints.class::isInstance);
 
     fixture.failOver(POOL);
     fixture.releaseMessages();
@@ -217,6 +226,23 @@ class KeyMoveTest {
   }
 
   @Test
+  void failFastReadNamesTheLostCoordinatorThatHoldsTheKey() {
+    moveKey(POOL);
+    commitElsewhere("b", POOL);
+    fixture.shards.get(OTHER).isDown = true;
+    long waitingReadId = homeClient.read(key);
+    homeClient.failsFast = true;
+    long readId = homeClient.read(key);
+    fixture.advanceTime(Duration.ofMillis(200));
+    assertThat(homeClient.findMessages(ServerMessage.ReadBlocked.class))
+        .containsExactly(new ServerMessage.ReadBlocked(HOME, readId, OTHER));
+
+    fixture.failOver(OTHER);
+    fixture.releaseMessages();
+    assertThat(homeClient.readValues).containsOnlyKeys(waitingReadId).containsValue("ab");
+  }
+
+  @Test
   void onlyTheHomeListsAKeyThatThePoolDeletesAndCreates() {
     moveKey(POOL);
     poolClient.transact(List.of(key), run -> run.delete(key));
@@ -238,7 +264,7 @@ class KeyMoveTest {
     homeClient.call(new Operation.Watch(key));
     for (int destination : List.of(POOL, HOME, POOL)) {
       moveKey(destination);
-      otherClient.append("b", otherKey, key);
+      appendFromOtherShard("b");
       fixture.settle();
     }
     poolClient.transact(List.of(key), run -> run.delete(key));
@@ -350,7 +376,7 @@ class KeyMoveTest {
     assertThat(fixture.shards.get(HOME).getStatistics().bundleCount()).isEqualTo(3);
 
     fixture.evaluator.unloadBundles();
-    long sequence = otherClient.append("b", otherKey, key);
+    long sequence = appendFromOtherShard("b");
     fixture.settle();
     assertThat(otherClient.getReturned(sequence)).isEqualTo("ab");
   }
@@ -384,11 +410,11 @@ class KeyMoveTest {
   @Test
   void coordinatorDoesNotPreferTheValueOfAnEarlierOwner() {
     fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Acknowledge);
-    IntStream.range(0, 5).forEach(index -> otherClient.append("b", otherKey, key));
+    IntStream.range(0, 5).forEach(index -> appendFromOtherShard("b"));
     fixture.settle();
     moveKey(POOL);
     poolClient.append("c", key);
-    long sequence = otherClient.append("d", otherKey, key);
+    long sequence = appendFromOtherShard("d");
     fixture.releaseMessages();
     assertThat(otherClient.getReturned(sequence)).isEqualTo("abbbbbcd");
   }

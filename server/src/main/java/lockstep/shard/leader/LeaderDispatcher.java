@@ -61,6 +61,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final RankClock clock;
   private final GrantedKeys grantedKeys;
   private final CoordinatorSelector selector;
+  private final CopyRefresher refresher;
   private final KeyMover mover;
   private final KeyPlacer placer;
   private final WatchStreams watches;
@@ -96,7 +97,7 @@ public final class LeaderDispatcher implements ShardLeader {
     selector = new CoordinatorSelector(term);
 
     Barriers barriers = new Barriers(term, clock, scheduler);
-    CopyRefresher refresher = new CopyRefresher(term, state.movedKeys, state.watches);
+    refresher = new CopyRefresher(term, state.movedKeys, state.watches);
     mover =
         new KeyMover(
             term,
@@ -289,6 +290,8 @@ public final class LeaderDispatcher implements ShardLeader {
       probeResponder.handleEndTurn(source, end);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
       origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.RefreshStuck stuck) {
+      refresher.failWaiters(stuck.key(), stuck.shard());
     } else if (message instanceof LinkMessage.ProbeStuck reply) {
       origin.handleStuckProbe(source, reply);
     } else if (message instanceof LinkMessage.Restart restart) {

@@ -194,17 +194,23 @@ public final class CopyRefresher {
     }
   }
 
-  void handleTick() {
-    if (refreshesByKey.isEmpty() || !term.hasOutage()) {
-      return;
+  /** Fails the waiters of the keys whose refresh needs an unreachable pool. */
+  void failStuckWaiters() {
+    for (ObjectName key : List.copyOf(refreshesByKey.keySet())) {
+      int shard = findUnreachableShard(key);
+      if (shard != NO_SHARD) {
+        failWaiters(key, shard);
+      }
     }
-    for (Map.Entry<ObjectName, KeyRefreshes> entry : List.copyOf(refreshesByKey.entrySet())) {
-      int shard = findUnreachableShard(entry.getKey());
-      for (Waiter waiter : List.copyOf(entry.getValue().waiters)) {
-        if (shard != NO_SHARD && waiter.onStuck != null) {
-          waiter.stop();
-          waiter.onStuck.accept(shard);
-        }
+  }
+
+  /** Ends the waiters of {@code key} that must not wait for {@code unreachableShard}. */
+  public void failWaiters(ObjectName key, int unreachableShard) {
+    KeyRefreshes refreshes = refreshesByKey.get(key);
+    for (Waiter waiter : refreshes == null ? List.<Waiter>of() : List.copyOf(refreshes.waiters)) {
+      if (waiter.onStuck != null) {
+        waiter.stop();
+        waiter.onStuck.accept(unreachableShard);
       }
     }
   }

@@ -1,5 +1,6 @@
 package lockstep.shard.leader.move;
 
+import lockstep.shard.LinkMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -179,6 +180,17 @@ public final class KeyMover {
         term.appendCommand(new Command.SendCopy(key, AdoptedKeys.NO_NONCE));
       }
     }
-    refresher.handleTick();
+    if (term.hasOutage()) {
+      refresher.failStuckWaiters();
+      adoptedKeys.getKeys().forEach(this::reportStuckRefresh);
+    }
+  }
+
+  private void reportStuckRefresh(ObjectName key) {
+    if (adoptedKeys.findNonce(key) != AdoptedKeys.NO_NONCE && grantedKeys.isStuck(key)) {
+      term.context.sendToShardImmediately(
+          term.shardMap.getOwner(key),
+          new LinkMessage.RefreshStuck(key, grantedKeys.getHolderShard(key)));
+    }
   }
 }
