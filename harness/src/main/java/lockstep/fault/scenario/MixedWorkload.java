@@ -21,6 +21,8 @@ final class MixedWorkload {
 
   private static final List<OperationKind> KINDS = List.of(OperationKind.values());
 
+  static final List<Keys> WATCHED_KEYS = List.of(Keys.ofAtoms(0, WATCHED_KEY_COUNT), Keys.ofRefs(0, WATCHED_KEY_COUNT));
+
   private final Keys atoms;
   private final Keys refs;
   private final int clientRate;
@@ -32,8 +34,9 @@ final class MixedWorkload {
     refs = run.createKeys(Keys.ofRefs(0, keyCount));
     clientRate = Math.max(1, rate / 4);
     ClientProcess process = run.getStableProcess();
-    process.startClient(new Activity.Watch(Keys.ofAtoms(0, WATCHED_KEY_COUNT)));
-    process.startClient(new Activity.Watch(Keys.ofRefs(0, WATCHED_KEY_COUNT)));
+    for (Keys keys : WATCHED_KEYS) {
+      process.startClient(new Activity.Watch(keys));
+    }
     process.startClient(new Activity.Load(clientRate, KINDS, List.of(atoms, refs)), SHORT_TIMEOUT);
     process.startClient(
         new Activity.Load(

@@ -1,5 +1,6 @@
 package lockstep.fault.scenario;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -54,7 +55,9 @@ public final class RandomFaultsScenario implements Scenario {
     Relay relay = run.addResource(new Relay());
     LocalCluster cluster = run.startClusterWithShortSessions(settings.selectSize(3, 5), relay);
     Injector injector = new Injector(run, cluster, relay);
-    startLifecycleClients(run);
+    List<Keys> movingKeys = new ArrayList<>(MixedWorkload.WATCHED_KEYS);
+    movingKeys.add(startLifecycleClients(run));
+    KeyMoves moves = run.addResource(new KeyMoves(cluster.getAdmin(), movingKeys, settings.seed()));
     long endTime =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(settings.selectDurationSeconds(20, 240));
     int roundCount = 0;
@@ -65,7 +68,9 @@ public final class RandomFaultsScenario implements Scenario {
       injector.runRound(
           faults[injectsEachFault ? roundCount : injector.random.nextInt(faults.length)]);
     }
-    run.getReport().addFigure("%d rounds of faults", roundCount);
+    moves.close();
+    run.getReport().addFigure("%d rounds of faults, %,d moves of keys", roundCount, moves.getMoveCount());
+    run.getReport().checkCondition(moves.getMoveCount() > 0, "no key has moved");
     run.runAction(Activity.RunWorkQueue.class, ClientCommand.Action.STOP);
     run.getReport()
         .addFigure(
@@ -76,7 +81,7 @@ public final class RandomFaultsScenario implements Scenario {
   }
 
   /** Adds TTLs, and the scans and validator replacements of refs that transactions write. */
-  private static void startLifecycleClients(ScenarioRun run) throws IOException {
+  private static Keys startLifecycleClients(ScenarioRun run) throws IOException {
     Keys keys = run.createKeys(Keys.ofRefs(100_000, 40));
     String firstName = Keys.getObjectName(keys.firstKey());
     String prefix = firstName.substring(0, firstName.length() - 2);
@@ -84,6 +89,7 @@ public final class RandomFaultsScenario implements Scenario {
     run.getStableProcess()
         .startClient(
             new Activity.Load(20, List.of(OperationKind.TRANSACTION), List.of(keys, keys)));
+    return keys;
   }
 
   private static final class Injector {
