@@ -68,10 +68,10 @@ final class PlantedBugs {
             "claims.recordPosition(adopt.position());",
             ""),
         new PlantedBug(
-            "a write is mirrored to a stale copy",
+            "mirrored writes start from a stale copy",
             "shard.move.AdoptedKeys",
-            "} else if (key.isMirrored && key.lag == Lag.NONE && canMirror(key)) {",
-            "} else if (key.isMirrored && canMirror(key)) { key.lag = Lag.NONE;"),
+            "key.isMirrored = refresh.isWatched();",
+            "key.isMirrored = refresh.isWatched(); key.lag = key.isMirrored ? Lag.NONE : key.lag;"),
         new PlantedBug(
             "a watched key moves without mirrors",
             "shard.move.AdoptedKeys",

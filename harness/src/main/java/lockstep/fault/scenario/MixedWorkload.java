@@ -21,7 +21,8 @@ final class MixedWorkload {
 
   private static final List<OperationKind> KINDS = List.of(OperationKind.values());
 
-  static final List<Keys> WATCHED_KEYS = List.of(Keys.ofAtoms(0, WATCHED_KEY_COUNT), Keys.ofRefs(0, WATCHED_KEY_COUNT));
+  static final List<Keys> WATCHED_KEYS =
+      List.of(Keys.ofAtoms(0, WATCHED_KEY_COUNT), Keys.ofRefs(0, WATCHED_KEY_COUNT));
 
   private final Keys atoms;
   private final Keys refs;

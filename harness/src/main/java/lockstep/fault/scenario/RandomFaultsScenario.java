@@ -1,7 +1,7 @@
 package lockstep.fault.scenario;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +69,8 @@ public final class RandomFaultsScenario implements Scenario {
           faults[injectsEachFault ? roundCount : injector.random.nextInt(faults.length)]);
     }
     moves.close();
-    run.getReport().addFigure("%d rounds of faults, %,d moves of keys", roundCount, moves.getMoveCount());
+    run.getReport()
+        .addFigure("%d rounds of faults, %,d moves of keys", roundCount, moves.getMoveCount());
     run.getReport().checkCondition(moves.getMoveCount() > 0, "no key has moved");
     run.runAction(Activity.RunWorkQueue.class, ClientCommand.Action.STOP);
     run.getReport()

@@ -1,10 +1,10 @@
 package lockstep.shard.leader.move;
 
-import lockstep.shard.LinkMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.GrantedKeys;
