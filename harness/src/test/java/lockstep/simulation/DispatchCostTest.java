@@ -17,9 +17,9 @@ class DispatchCostTest {
             "--pattern TASK --shards 16 --clients 16 --rates 3000,3000,6000");
     SoftAssertions.assertSoftly(
         softly -> {
-          assertCost(softly, report, "client messages", 4.8);
+          assertCost(softly, report, "client messages", 3.75);
           assertCost(softly, report, "link messages", 6.8);
-          assertCost(softly, report, "logged commands", 10.9);
+          assertCost(softly, report, "logged commands", 9.2);
           assertCost(softly, report, "log entries", 2.3);
           assertCost(softly, report, "log bytes", 615);
         });

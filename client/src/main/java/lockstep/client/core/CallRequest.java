@@ -96,7 +96,9 @@ final class CallRequest extends Request {
     Operation.Transact transact = getTransact();
     if (!transact.isOrdered()
         && (transact.areKeysPredicted() || !transact.putChannels().isEmpty())) {
-      router.forEachSession(this::followChannelOperations);
+      for (int index = 0; index < router.orderingSessions.size(); index++) {
+        followChannelOperations(router.orderingSessions.get(index));
+      }
     }
     followPredictedPuts(0);
   }

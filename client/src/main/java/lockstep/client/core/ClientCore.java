@@ -193,14 +193,6 @@ public final class ClientCore {
   }
 
   /**
-   * Like {@link #take}, but the put of a later transaction can pass it. The application does not
-   * know when a consumer takes, and each transaction of its handlers would list the channel.
-   */
-  public Cancellable takeForConsumer(ObjectName channel, TakeHandler handler) {
-    return startTake(new Take(commands, channel, /* precedesTransactions= */ false, handler));
-  }
-
-  /**
    * Opens a window of size 0. The put of a later transaction can pass its demand: the application
    * does not know when a consumer takes.
    */

@@ -34,6 +34,9 @@ final class Router implements ConnectionPool.Listener {
   /** Empty until a server has described the cluster. */
   private final List<ShardClient> shards = new ArrayList<>();
 
+  /** The sessions that have ever had a put or a take, which a transaction may have to follow. */
+  final List<ShardSession> orderingSessions = new ArrayList<>();
+
   /** It has no shard before the first cluster view. */
   private ShardMap shardMap = new ShardMap(0);
 
@@ -262,7 +265,7 @@ final class Router implements ConnectionPool.Listener {
   private void handleClusterView(ServerConnection source, ServerMessage.ClusterView view) {
     if (shards.isEmpty()) {
       for (int index = 0; index < pool.getShardCount(); index++) {
-        shards.add(new ShardClient(index, pool, commands, random));
+        shards.add(new ShardClient(index, pool, commands, random, orderingSessions::add));
       }
       shardMap = new ShardMap(shards.size());
       defaultShardIndex = random.nextInt(shards.size());

@@ -4,12 +4,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import lockstep.client.connection.ConnectionPool;
@@ -18,6 +17,7 @@ import lockstep.client.session.ClientCommand;
 import lockstep.client.session.ClientSession;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.RequestFailure;
+import lockstep.collection.SequenceMap;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
@@ -35,10 +35,14 @@ final class ShardClient implements ClientSession.Transport {
   private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
 
   final int index;
+
+  /** Learns that the session has started to order operations on a channel. */
+  final Consumer<ShardSession> onFirstQueue;
+
   private final ConnectionPool pool;
   private final CommandQueue commands;
   private final RandomGenerator random;
-  private final Map<Long, Query> unansweredReads = new LinkedHashMap<>();
+  private final SequenceMap<Query> unansweredReads = new SequenceMap<>();
   private final ArrayDeque<Query> waitingReads = new ArrayDeque<>(0);
 
   /**
@@ -79,7 +83,13 @@ final class ShardClient implements ClientSession.Transport {
   private boolean isRetryScheduled;
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(320));
 
-  ShardClient(int index, ConnectionPool pool, CommandQueue commands, RandomGenerator random) {
+  ShardClient(
+      int index,
+      ConnectionPool pool,
+      CommandQueue commands,
+      RandomGenerator random,
+      Consumer<ShardSession> onFirstQueue) {
+    this.onFirstQueue = onFirstQueue;
     this.index = index;
     this.pool = pool;
     this.commands = commands;
@@ -191,7 +201,9 @@ final class ShardClient implements ClientSession.Transport {
         session.requests.attachAndResend();
       }
     }
-    unansweredReads.forEach(this::sendRead);
+    for (long readId : unansweredReads.copyKeys()) {
+      sendRead(readId, Objects.requireNonNull(unansweredReads.findValue(readId)));
+    }
   }
 
   /** Stops using the current connection, which has refused a message, until after a delay. */
@@ -253,7 +265,7 @@ final class ShardClient implements ClientSession.Transport {
   /** Refuses the fail-fast commands that cannot have taken effect, if the shard is unreachable. */
   void refuseWaitingCommands() {
     if (isUnreachable()) {
-      unansweredReads.values().removeIf(read -> read.failsFast && tryRefuse(read));
+      unansweredReads.removeIf(read -> read.failsFast && tryRefuse(read));
       waitingReads.removeIf(read -> read.failsFast && tryRefuse(read));
       sendWaitingReads();
       if (session != null) {
@@ -355,10 +367,10 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   private void sendWaitingReads() {
-    while (unansweredReads.size() < MAX_UNANSWERED_READS && !waitingReads.isEmpty()) {
+    while (unansweredReads.getSize() < MAX_UNANSWERED_READS && !waitingReads.isEmpty()) {
       long readId = nextReadId++;
       Query read = waitingReads.remove();
-      unansweredReads.put(readId, read);
+      unansweredReads.addValue(readId, read);
       if (connection == null) {
         connect();
       } else {
@@ -373,7 +385,7 @@ final class ShardClient implements ClientSession.Transport {
 
   void completeRead(long readId, CommitReceipt receipt, ServerMessage reply) {
     recordReceipt(receipt);
-    Query read = unansweredReads.remove(readId);
+    Query read = unansweredReads.removeValue(readId);
     if (read != null) {
       retryBackoff.reset();
       read.complete(reply);
@@ -389,7 +401,7 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   @Nullable Query removeRead(long readId) {
-    Query read = unansweredReads.remove(readId);
+    Query read = unansweredReads.removeValue(readId);
     sendWaitingReads();
     return read;
   }
@@ -399,7 +411,7 @@ final class ShardClient implements ClientSession.Transport {
     List<Read> removed = new ArrayList<>();
     Predicate<Query> remover =
         query -> query instanceof Read read && condition.test(read) && removed.add(read);
-    unansweredReads.values().removeIf(remover);
+    unansweredReads.removeIf(remover);
     waitingReads.removeIf(remover);
     sendWaitingReads();
     return removed;
@@ -415,7 +427,8 @@ final class ShardClient implements ClientSession.Transport {
 
   void scanDeadlines(long now) {
     List<Query> expired = new ArrayList<>();
-    commands.scheduler.removeExpired(unansweredReads.values(), now, expired);
+    unansweredReads.removeIf(
+        read -> commands.scheduler.checkExpiry(read, now) && expired.add(read));
     commands.scheduler.removeExpired(waitingReads, now, expired);
     expired.forEach(read -> read.fail(RequestFailure.createUnavailable(describeTimeout(read))));
     sendWaitingReads();
@@ -439,9 +452,9 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   void failRequests(RequestFailure failure) {
-    List<Query> reads = new ArrayList<>(unansweredReads.values());
+    List<Query> reads = unansweredReads.copyValues();
     reads.addAll(waitingReads);
-    unansweredReads.clear();
+    unansweredReads.removeIf(read -> true);
     waitingReads.clear();
     reads.forEach(read -> read.fail(failure));
     if (session != null) {

@@ -24,7 +24,7 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   ShardSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
     this.shard = shard;
     requests = new ClientSession(shard.index, shard, this, commands, random);
-    channels = new ChannelQueues(requests, commands, this);
+    channels = new ChannelQueues(requests, commands, this, () -> shard.onFirstQueue.accept(this));
     takers = new Takers(requests, channels, commands.scheduler, commands.budget.deliveries);
     watches = new WatchSubscriptions(requests, commands.scheduler, commands.budget);
   }

@@ -57,13 +57,19 @@ public final class ClientScheduler {
   public <C extends ClientCommand> void removeExpired(
       Collection<C> commands, long now, Collection<? super C> expired) {
     for (C command : commands) {
-      if (command.deadline <= now) {
+      if (checkExpiry(command, now)) {
         expired.add(command);
-      } else {
-        registerDeadline(command.deadline);
       }
     }
     commands.removeIf(command -> command.deadline <= now);
+  }
+
+  /** Returns whether the deadline of {@code command} has passed, and otherwise registers it. */
+  public boolean checkExpiry(ClientCommand command, long now) {
+    if (command.deadline > now) {
+      registerDeadline(command.deadline);
+    }
+    return command.deadline <= now;
   }
 
   /** Throws a handler's exception from a task of its own, where it cannot corrupt client state. */

@@ -250,7 +250,7 @@ public final class ClientSession implements Request.Holder {
 
   private void resendRequests() {
     sendRelease();
-    window.getUnanswered().forEach(this::send);
+    window.listUnanswered().forEach(this::send);
   }
 
   /** Binds the session to the leader's connection, or does so when there is one. */
@@ -349,7 +349,7 @@ public final class ClientSession implements Request.Holder {
 
   private void failRequests(RequestWindow oldWindow, List<Request> unsent, RequestFailure failure) {
     listener.handleEnded();
-    for (Request request : oldWindow.getUnanswered()) {
+    for (Request request : oldWindow.listUnanswered()) {
       request.failAsUnresolvable(failure.message());
       request.handleRemoval();
     }
@@ -384,7 +384,7 @@ public final class ClientSession implements Request.Holder {
   public void scanDeadlines(long now) {
     List<Request> unsent = window.removeExpiredUnsent(scheduler, now);
     List<Request> unknown = new ArrayList<>();
-    for (Request request : window.getUnanswered()) {
+    for (Request request : window.listUnanswered()) {
       if (!request.isHandlerPending()) {
         continue;
       }
@@ -416,11 +416,11 @@ public final class ClientSession implements Request.Holder {
     }
     if (!areParkedRequestsAbandoned) {
       areParkedRequestsAbandoned = true;
-      window.getUnanswered().stream()
+      window.listUnanswered().stream()
           .filter(request -> request.getOperation().canPark())
           .forEach(this::abandon);
     }
-    if (window.getUnanswered().isEmpty()) {
+    if (!window.hasUnanswered()) {
       sendClose();
     }
   }

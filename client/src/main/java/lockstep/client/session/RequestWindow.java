@@ -2,10 +2,8 @@ package lockstep.client.session;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import lockstep.collection.SequenceMap;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
@@ -31,8 +29,7 @@ public final class RequestWindow {
   /** Requests that {@link Request#yieldsWindow yield}. They are older than {@link #waiting}. */
   private final ArrayDeque<Request> yielded = new ArrayDeque<>(0);
 
-  /** In sequence order. */
-  private final Map<Long, Request> unanswered = new LinkedHashMap<>();
+  private final SequenceMap<Request> unanswered = new SequenceMap<>();
 
   private int unansweredYieldingCount;
   private long nextSequence = 1;
@@ -52,7 +49,7 @@ public final class RequestWindow {
 
   /** Removes and returns the next request that may be numbered, or returns null. */
   @Nullable Request pollSendable() {
-    if (unanswered.size() >= MAX_UNANSWERED_COUNT
+    if (unanswered.getSize() >= MAX_UNANSWERED_COUNT
         || unansweredBytes >= Limits.MAX_UNANSWERED_REQUEST_BYTES) {
       return null;
     }
@@ -70,7 +67,7 @@ public final class RequestWindow {
 
   private boolean hasCapacityForYielding(Request request) {
     return unansweredYieldingCount == 0
-        || (unanswered.size() < MAX_YIELDING_COUNT
+        || (unanswered.getSize() < MAX_YIELDING_COUNT
             && unansweredBytes + request.getEncodedBytes() < MAX_YIELDING_BYTES);
   }
 
@@ -78,19 +75,18 @@ public final class RequestWindow {
   long assignSequence(Request request) {
     unansweredYieldingCount += request.yieldsWindow() ? 1 : 0;
     unansweredBytes += request.getEncodedBytes();
-    unanswered.put(nextSequence, request);
+    unanswered.addValue(nextSequence, request);
     return nextSequence++;
   }
 
   /** Removes and returns the request that {@code result} answers; null for a duplicate answer. */
   @Nullable Request removeAnswered(long sequence, Result result) {
-    Request request = unanswered.remove(sequence);
+    Request request = unanswered.removeValue(sequence);
     if (request == null) {
       return null;
     }
-    if (sequence == lowestUnanswered) {
-      lowestUnanswered =
-          unanswered.isEmpty() ? nextSequence : unanswered.keySet().iterator().next();
+    while (lowestUnanswered < nextSequence && unanswered.findValue(lowestUnanswered) == null) {
+      lowestUnanswered++;
     }
     highestAnswered = Math.max(highestAnswered, sequence);
     unansweredBytes -= request.getEncodedBytes();
@@ -113,7 +109,7 @@ public final class RequestWindow {
   List<SequenceRange> releaseAll() {
     List<SequenceRange> ranges = new ArrayList<>();
     long start = 1;
-    for (long sequence : unanswered.keySet()) {
+    for (long sequence : unanswered.copyKeys()) {
       if (sequence > start) {
         ranges.add(new SequenceRange(start, sequence));
       }
@@ -140,9 +136,13 @@ public final class RequestWindow {
     return !waiting.isEmpty() || !yielded.isEmpty();
   }
 
-  /** Returns a view, in sequence order. */
-  Collection<Request> getUnanswered() {
-    return unanswered.values();
+  boolean hasUnanswered() {
+    return !unanswered.isEmpty();
+  }
+
+  /** Returns a copy, in sequence order. */
+  List<Request> listUnanswered() {
+    return unanswered.copyValues();
   }
 
   /** Returns a copy of the requests that have no sequence number, oldest first. */

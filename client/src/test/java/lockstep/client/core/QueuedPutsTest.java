@@ -210,7 +210,7 @@ class QueuedPutsTest {
 
   @Test
   void transactionListsNeitherAConsumersTakeNorOneThatWasNeverSent() {
-    client.takeForConsumer(CHANNEL, handler);
+    client.openWindow(CHANNEL, new RecordingWindowHandler()).setSize(1);
     leader.acceptAttach();
     client.take(ObjectName.of("other"), handler).cancel();
     leader.drain();

@@ -1,5 +1,6 @@
 package lockstep.simulation.contention;
 
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
-import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
+import lockstep.client.core.WindowHandler;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.BundleId;
@@ -35,6 +36,11 @@ final class TaskDriver {
   private static final ObjectName COUNTER = ObjectName.of("counter");
   private static final int TASK_BYTES = 300;
 
+  /** So large that a task never waits for a worker. */
+  private static final int WINDOW_SIZE = 1 << 16;
+
+  private record Task(List<ObjectName> keys, boolean swapsCounter, Runnable onCompleted) {}
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final KeyPattern pattern;
@@ -42,6 +48,9 @@ final class TaskDriver {
 
   /** The counter values that each key has returned. Each must occur once. */
   private final Map<ObjectName, BitSet> valuesByKey = new HashMap<>();
+
+  /** The tasks whose values are in the channel. Each delivery stands for the oldest. */
+  private final ArrayDeque<Task> queuedTasks = new ArrayDeque<>();
 
   private int keyGeneration;
   private long taskCount;
@@ -65,7 +74,15 @@ final class TaskDriver {
   }
 
   private void createChannel(ObjectName channel, ChannelBuffer buffer) {
-    submitOperation(clients.get(0), new Operation.CreateChannel(channel, buffer), result -> {});
+    submitOperation(
+        clients.get(0),
+        new Operation.CreateChannel(channel, buffer),
+        result -> {
+          if (channel.equals(TASK_CHANNEL)) {
+            clients.forEach(
+                client -> client.openWindow(channel, new Worker(client)).setSize(WINDOW_SIZE));
+          }
+        });
   }
 
   void replaceHotKeys() {
@@ -81,19 +98,11 @@ final class TaskDriver {
     if (pattern != KeyPattern.TASK) {
       return () -> submitIncrement(client, keys, putChannels, List.of(), onCompleted);
     }
-    ClientCore producer = drawClient();
-    Runnable onAcknowledged =
-        () -> {
-          onCompleted.run();
-          if (index % 3 != 0) {
-            submitIncrement(client, List.of(COUNTER), List.of(), List.of(), () -> {});
-          }
-        };
     return () -> {
-      var unused = client.takeForConsumer(TASK_CHANNEL, new Worker(client, keys, onAcknowledged));
+      queuedTasks.add(new Task(keys, index % 3 != 0, onCompleted));
       byte[] value = new byte[TASK_BYTES];
       value[0] = 1;
-      submitOperation(producer, new Operation.Put(TASK_CHANNEL, value), result -> {});
+      submitOperation(client, new Operation.Put(TASK_CHANNEL, value), result -> {});
     };
   }
 
@@ -168,28 +177,39 @@ final class TaskDriver {
         });
   }
 
-  /** Takes one task, reads its parcel, and acknowledges it in a transaction on {@code keys}. */
-  private final class Worker implements TakeHandler, ReadHandler {
+  /** Reads the parcel of each task, and acknowledges the task in a transaction on its keys. */
+  private final class Worker implements WindowHandler {
     private final ClientCore client;
-    private final List<ObjectName> keys;
-    private final Runnable onAcknowledged;
-    private List<DeliveryId> deliveries = List.of();
 
-    Worker(ClientCore client, List<ObjectName> keys, Runnable onAcknowledged) {
+    Worker(ClientCore client) {
       this.client = client;
-      this.keys = keys;
-      this.onAcknowledged = onAcknowledged;
     }
 
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
-      deliveries = List.of(delivery.id());
-      client.read(keys.get(0), ClientCore.NO_TIMEOUT, this);
+      Task task = queuedTasks.remove();
+      client.read(
+          task.keys().get(0),
+          ClientCore.NO_TIMEOUT,
+          new ReadHandler() {
+            @Override
+            public void handleObject(@Nullable StoredObject parcel) {
+              submitIncrement(
+                  client, task.keys(), List.of(), List.of(delivery.id()), () -> finishTask(task));
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              failRun("a read failed: " + failure);
+            }
+          });
     }
 
-    @Override
-    public void handleObject(@Nullable StoredObject parcel) {
-      submitIncrement(client, keys, List.of(), deliveries, onAcknowledged);
+    private void finishTask(Task task) {
+      task.onCompleted().run();
+      if (task.swapsCounter()) {
+        submitIncrement(client, List.of(COUNTER), List.of(), List.of(), () -> {});
+      }
     }
 
     @Override
@@ -198,13 +218,11 @@ final class TaskDriver {
     }
 
     @Override
-    public void handleEmpty() {
-      failRun("a take ended without a task");
-    }
+    public void handleClosed() {}
 
     @Override
     public void handleFailure(RequestFailure failure) {
-      failRun("a take or a read failed: " + failure);
+      failRun("a consumer failed: " + failure);
     }
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.shard.channel;
 
-import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -144,8 +143,7 @@ public final class ChannelSnapshots {
     }
     snapshot.addAll(DEMAND_CODEC, demands);
     List<DeliveryImage> deliveries = new ArrayList<>();
-    for (long valueId : channel.deliveries.copyKeys()) {
-      HeldDelivery held = requireNonNull(channel.deliveries.findValue(valueId));
+    for (HeldDelivery held : channel.deliveries.copyValues()) {
       Long sessionId = held.hasHolder() ? held.holderId : null;
       deliveries.add(
           new DeliveryImage(

@@ -27,6 +27,9 @@ final class OperationChecks {
   /** The size up to which a channel that has a taker accepts puts despite resource pressure. */
   private static final int DRAINING_CHANNEL_BYTES = 64 << 10;
 
+  /** The length up to which comparing all pairs of a list is cheaper than hashing. */
+  private static final int MAX_PAIRWISE_COUNT = 8;
+
   private final Term term;
   private final WatchTable watchTable;
   private final ChannelTable channelTable;
@@ -120,10 +123,15 @@ final class OperationChecks {
   }
 
   private static boolean hasDuplicate(List<?> elements) {
-    if (elements.size() == 2) {
-      return elements.get(0).equals(elements.get(1));
+    if (elements.size() > MAX_PAIRWISE_COUNT) {
+      return new HashSet<>(elements).size() < elements.size();
     }
-    return elements.size() > 2 && new HashSet<>(elements).size() < elements.size();
+    for (int index = 1; index < elements.size(); index++) {
+      if (elements.indexOf(elements.get(index)) < index) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A transaction is checked by its outcome instead. */

@@ -1,10 +1,10 @@
 package lockstep.shard.session;
 
 import java.util.Arrays;
+import lockstep.collection.SequenceMap;
 import lockstep.protocol.ClientMessage.SequenceRange;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.Result;
-import lockstep.shard.collection.SequenceMap;
 import org.jspecify.annotations.Nullable;
 
 /** The deduplication state of one client on one shard. */

@@ -41,8 +41,12 @@ public final class ChannelQueues {
   private final Set<ChannelQueue> queuesWithUnadmittedEntries = new LinkedHashSet<>();
   private final CreditLanes awaits;
   private final CreditLanes transactions;
+  private final Runnable onFirstQueue;
+  private boolean hasHadQueue;
 
-  public ChannelQueues(ClientSession session, CommandQueue commands, Demand demand) {
+  public ChannelQueues(
+      ClientSession session, CommandQueue commands, Demand demand, Runnable onFirstQueue) {
+    this.onFirstQueue = onFirstQueue;
     this.session = session;
     this.commands = commands;
     this.demand = demand;
@@ -110,8 +114,16 @@ public final class ChannelQueues {
   }
 
   private ChannelQueue getQueue(ObjectName channel) {
-    return queues.computeIfAbsent(
-        channel, name -> new ChannelQueue(name, this, session, commands.scheduler));
+    ChannelQueue queue = queues.get(channel);
+    if (queue == null) {
+      queue = new ChannelQueue(channel, this, session, commands.scheduler);
+      queues.put(channel, queue);
+    }
+    if (!hasHadQueue) {
+      hasHadQueue = true;
+      onFirstQueue.run();
+    }
+    return queue;
   }
 
   /** Submits {@code request} unless it has been cancelled. */

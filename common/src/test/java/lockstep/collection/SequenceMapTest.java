@@ -1,4 +1,4 @@
-package lockstep.shard.collection;
+package lockstep.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,13 @@
-package lockstep.shard.collection;
+package lockstep.collection;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +30,14 @@ public final class SequenceMap<V> {
   private int ringCount;
 
   /** The values with keys below {@link #ringStart}, or null if there is none. */
-  private @Nullable Long2ObjectOpenHashMap<V> oldValues;
+  private @Nullable Map<Long, V> oldValues;
 
   public int getSize() {
     return ringCount + (oldValues == null ? 0 : oldValues.size());
+  }
+
+  public boolean isEmpty() {
+    return ringCount == 0 && oldValues == null;
   }
 
   public @Nullable V findValue(long key) {
@@ -67,17 +77,39 @@ public final class SequenceMap<V> {
 
   /** Returns the keys in ascending order. */
   public long[] copyKeys() {
-    LongArrayList keys = new LongArrayList(getSize());
+    long[] keys = new long[getSize()];
+    int count = 0;
     if (oldValues != null) {
-      keys.addAll(oldValues.keySet());
-      keys.sort(null);
+      for (long key : oldValues.keySet()) {
+        keys[count++] = key;
+      }
+      Arrays.sort(keys, 0, count);
     }
-    for (long key = ringStart; keys.size() < getSize(); key++) {
+    for (long key = ringStart; count < keys.length; key++) {
       if (getRingValue(key) != null) {
-        keys.add(key);
+        keys[count++] = key;
       }
     }
-    return keys.toLongArray();
+    return keys;
+  }
+
+  /** Returns the values in the order of their keys. */
+  public List<V> copyValues() {
+    List<V> values = new ArrayList<>(getSize());
+    for (long key : copyKeys()) {
+      values.add(requireNonNull(findValue(key)));
+    }
+    return values;
+  }
+
+  /** Removes the values that satisfy {@code filter}, which is called in the order of their keys. */
+  public void removeIf(Predicate<? super V> filter) {
+    for (long key : copyKeys()) {
+      V value = findValue(key);
+      if (value != null && filter.test(value)) {
+        removeValue(key);
+      }
+    }
   }
 
   /** Makes the ring reach {@code key}. */
@@ -108,7 +140,7 @@ public final class SequenceMap<V> {
 
   private void addOldValue(long key, V value) {
     if (oldValues == null) {
-      oldValues = new Long2ObjectOpenHashMap<>(1);
+      oldValues = new HashMap<>(2);
     }
     oldValues.put(key, value);
   }
