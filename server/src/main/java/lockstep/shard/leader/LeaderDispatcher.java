@@ -143,7 +143,7 @@ public final class LeaderDispatcher implements ShardLeader {
         new ExpiryTimer(
             term, state.objects, state.channels, options, barriers, delayTimer, channelChanges);
 
-    remoteObjects = new RemoteObjects(transport, term.memory.grantedValues);
+    remoteObjects = new RemoteObjects(state.shardCount, transport, term.memory.grantedValues);
     withheldResults = new WithheldResults(term, state.heldPuts, state.coordinator, gateway);
     Sequencer sequencer = new Sequencer(term, transport, clock, scheduler, remoteObjects);
     CallRunner runner =
@@ -262,7 +262,7 @@ public final class LeaderDispatcher implements ShardLeader {
     } else if (message instanceof LinkMessage.Deliver deliver) {
       participant.handleDeliver(source, deliver);
     } else if (message instanceof LinkMessage.Granted granted) {
-      transport.handleAcknowledgement(source, granted);
+      handleAcknowledgement(source, granted);
       coordinator.handleGranted(source, granted);
     } else if (message instanceof LinkMessage.Forward forward) {
       coordinator.handleForward(forward);
@@ -270,7 +270,7 @@ public final class LeaderDispatcher implements ShardLeader {
       clock.observeReading(vote.clock(), term.context.nanoTime());
       coordinator.handleVote(source, vote);
     } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
-      transport.handleAcknowledgement(source, acknowledgement);
+      handleAcknowledgement(source, acknowledgement);
     } else if (message instanceof LinkMessage.PutsAppended appended) {
       withheldResults.handleAppended(source, appended.attemptId());
     } else if (message instanceof LinkMessage.UsedNames used) {
@@ -309,6 +309,11 @@ public final class LeaderDispatcher implements ShardLeader {
     }
   }
 
+  private void handleAcknowledgement(int source, LinkMessage.Acknowledgement acknowledgement) {
+    transport.handleAcknowledgement(source, acknowledgement);
+    remoteObjects.forgetAcknowledgedWrites(source);
+  }
+
   @Override
   public void handleLinkReset(int shard) {
     startTerm();
@@ -338,7 +343,7 @@ public final class LeaderDispatcher implements ShardLeader {
     placer.handleTick();
 
     transport.handleTick();
-    remoteObjects.forgetAcknowledgedWrites();
+
     selector.handleTick();
 
     coordinator.handleTick();

@@ -5,15 +5,11 @@ package lockstep.shard.ordering;
  * them. A batch takes the new attempts on its keys until its first member executes; it therefore
  * grows with the wait.
  */
-public final class Batch {
-  public final long rank;
+final class Batch {
+  final long rank;
   boolean isOpen = true;
 
-  public Batch(long rank) {
+  Batch(long rank) {
     this.rank = rank;
-  }
-
-  public void close() {
-    isOpen = false;
   }
 }

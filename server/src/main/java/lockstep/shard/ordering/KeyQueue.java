@@ -5,16 +5,17 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.ObjectName;
 import lockstep.shard.transaction.AttemptIds;
 import org.jspecify.annotations.Nullable;
 
 /** The tickets that hold one key, and those that wait for it in the order of their ranks. */
-final class KeyQueue {
-  /** The place of a ticket in one {@link NodeList}. */
-  static final class Node {
+final class KeyQueue extends KeyEntry {
+  /** One key of a ticket. */
+  static final class Node extends KeyEntry {
     final Ticket ticket;
-    final KeyQueue queue;
+
+    /** Null while no other transaction has needed the key, which then delays nobody. */
+    @Nullable KeyQueue queue;
 
     /** Null unless the ticket waits. */
     @Nullable Slot slot;
@@ -22,9 +23,14 @@ final class KeyQueue {
     @Nullable Node previous;
     @Nullable Node next;
 
-    Node(Ticket ticket, KeyQueue queue) {
+    Node(Ticket ticket, Object key) {
+      super(key);
       this.ticket = ticket;
-      this.queue = queue;
+    }
+
+    @Override
+    @Nullable Ticket findHolder() {
+      return ticket.isHolding ? ticket : null;
     }
   }
 
@@ -76,9 +82,6 @@ final class KeyQueue {
     }
   }
 
-  /** An {@link ObjectName}, a {@link PutKey} or a {@link DeliveryId}. */
-  final Object key;
-
   /** In the order of their grants. All belong to one term of one coordinator. */
   final NodeList holders = new NodeList();
 
@@ -101,8 +104,26 @@ final class KeyQueue {
 
   boolean isScheduled;
 
-  KeyQueue(Object key) {
-    this.key = key;
+  /** Creates the queue of a key that only the ticket of {@code node} has used. */
+  KeyQueue(Node node) {
+    super(node.key);
+    attachNode(node);
+    lastBatch = node.ticket.batch;
+    if (node.ticket.isHolding) {
+      addHolder(node);
+    } else if (node.ticket.isQueued) {
+      addWaiter(node);
+    }
+  }
+
+  void attachNode(Node node) {
+    node.queue = this;
+    nodeCount++;
+  }
+
+  @Override
+  @Nullable Ticket findHolder() {
+    return holders.first == null ? null : holders.first.ticket;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -117,6 +138,12 @@ final class KeyQueue {
   void addHolder(Node node) {
     highestHolderRank = Math.max(holders.first == null ? 0 : highestHolderRank, node.ticket.rank);
     holders.insertAfter(holders.last, node);
+  }
+
+  /** Removes the holder {@code node}, and returns whether it was the last. */
+  boolean removeHolder(Node node) {
+    holders.removeNode(node);
+    return holders.first == null;
   }
 
   void addReadyTicket(Ticket ticket) {
@@ -201,7 +228,7 @@ final class KeyQueue {
 
   /** Returns whether the key has holders with which {@code ticket} cannot share it. */
   boolean isHeldAgainst(Ticket ticket) {
-    Ticket holder = holders.first == null ? null : holders.first.ticket;
+    Ticket holder = findHolder();
     return holder != null
         && (isExclusive()
             || holder.coordinator != ticket.coordinator

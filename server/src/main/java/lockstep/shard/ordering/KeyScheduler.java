@@ -3,13 +3,12 @@ package lockstep.shard.ordering;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.collection.EntryTable;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * have no holder and no earlier barrier. Every wait is for a lower pair of rank and attempt id,
  * which excludes deadlock.
  *
- * <p>An attempt of this shard is also queued on its remote keys, for their batches and barriers.
+ * <p>An attempt of this shard is also queued on its remote keys, for their batches and barriers. A
+ * key gets a queue only when a second transaction needs it.
  */
 public final class KeyScheduler {
   /** Observes the ends of grants. It must only schedule its work. */
@@ -29,7 +29,7 @@ public final class KeyScheduler {
   }
 
   private final Consumer<Runnable> executor;
-  private final Map<Object, KeyQueue> queues = new HashMap<>();
+  private final EntryTable<KeyEntry> entries = new EntryTable<>();
   private Listener listener = key -> {};
   private long holdCount;
 
@@ -44,14 +44,28 @@ public final class KeyScheduler {
 
   /** Replaces the keys of {@code ticket} with those of {@code footprint}, without queueing it. */
   public void attachTicket(Ticket ticket, Footprint footprint) {
+    dequeueTicket(ticket);
     KeyQueue.Node[] nodes = new KeyQueue.Node[footprint.countNames()];
     for (int index = 0; index < nodes.length; index++) {
-      KeyQueue queue = queues.computeIfAbsent(getKey(footprint, index), KeyQueue::new);
-      queue.nodeCount++;
-      nodes[index] = new KeyQueue.Node(ticket, queue);
+      nodes[index] = new KeyQueue.Node(ticket, getKey(footprint, index));
+      KeyEntry present = entries.addIfAbsent(nodes[index]);
+      if (present != null) {
+        getQueue(present).attachNode(nodes[index]);
+      }
     }
-    detachTicket(ticket);
+    removeNodes(ticket);
     ticket.nodes = nodes;
+  }
+
+  /** Returns the queue of the key of {@code entry}, which replaces {@code entry} if it is new. */
+  private KeyQueue getQueue(KeyEntry entry) {
+    if (entry instanceof KeyQueue queue) {
+      return queue;
+    }
+    KeyQueue queue = new KeyQueue((KeyQueue.Node) entry);
+    entries.removeEntry(entry);
+    entries.addIfAbsent(queue);
+    return queue;
   }
 
   /** Returns key {@code index} of the objects, channels and deliveries of {@code footprint}. */
@@ -66,17 +80,30 @@ public final class KeyScheduler {
         : footprint.deliveries().get(deliveryIndex);
   }
 
-  /** Ends the wait or the hold of {@code ticket}, and undoes {@link #attachTicket}. */
+  /**
+   * Ends the wait or the hold of {@code ticket}, closes its batch, and undoes {@link
+   * #attachTicket}.
+   */
   public void detachTicket(Ticket ticket) {
     dequeueTicket(ticket);
+    removeNodes(ticket);
+    if (ticket.batch != null) {
+      ticket.batch.isOpen = false;
+    }
+  }
+
+  private void removeNodes(Ticket ticket) {
     for (KeyQueue.Node node : ticket.nodes) {
-      if (--node.queue.nodeCount == 0) {
+      KeyQueue queue = node.queue;
+      if (queue == null) {
+        entries.removeEntry(node);
+      } else if (--queue.nodeCount == 0) {
         Invariants.check(
-            node.queue.isUnused(),
+            queue.isUnused(),
             "attempt %d of shard %d was the last of a queue that still has tickets",
             ticket.getId(),
             ticket.coordinator);
-        queues.remove(node.queue.key);
+        entries.removeEntry(queue);
       }
     }
     ticket.nodes = Ticket.NO_NODES;
@@ -88,7 +115,7 @@ public final class KeyScheduler {
   public long findLowestRank(Ticket ticket) {
     long rank = 0;
     for (KeyQueue.Node node : ticket.nodes) {
-      if (node.queue.isHeldAgainst(ticket)) {
+      if (node.queue != null && node.queue.isHeldAgainst(ticket)) {
         rank = Math.max(rank, node.queue.highestHolderRank + 1);
       }
     }
@@ -96,14 +123,14 @@ public final class KeyScheduler {
   }
 
   /**
-   * Returns the batch for the attached {@code ticket} of this shard: the last one on its keys if
-   * that is open and not below {@code bound}, or else a later one, whose rank {@code rankFactory}
-   * computes from a lower bound.
+   * Adds the attached {@code ticket} of this shard to a batch, and returns its rank. It is the last
+   * one on its keys if that is open and not below {@code bound}, or else a later one, whose rank
+   * {@code rankFactory} computes from a lower bound.
    */
-  public Batch joinBatch(Ticket ticket, long bound, LongUnaryOperator rankFactory) {
+  public long joinBatch(Ticket ticket, long bound, LongUnaryOperator rankFactory) {
     Batch batch = null;
     for (KeyQueue.Node node : ticket.nodes) {
-      Batch last = node.queue.lastBatch;
+      Batch last = node.queue == null ? ticket.batch : node.queue.lastBatch;
       if (last != null && (batch == null || last.rank > batch.rank)) {
         batch = last;
       }
@@ -113,9 +140,12 @@ public final class KeyScheduler {
           new Batch(rankFactory.applyAsLong(batch == null ? bound : Math.max(bound, batch.rank)));
     }
     for (KeyQueue.Node node : ticket.nodes) {
-      node.queue.lastBatch = batch;
+      if (node.queue != null) {
+        node.queue.lastBatch = batch;
+      }
     }
-    return batch;
+    ticket.batch = batch;
+    return batch.rank;
   }
 
   /** Makes the attached {@code ticket} wait at {@code rank}. Nothing overtakes a barrier. */
@@ -125,6 +155,9 @@ public final class KeyScheduler {
     ticket.isBarrier = isBarrier;
     ticket.isQueued = true;
     for (KeyQueue.Node node : ticket.nodes) {
+      if (node.queue == null) {
+        continue;
+      }
       // Every wait is for a lower rank, which excludes deadlock.
       Invariants.check(
           rank > node.queue.highestHolderRank || !node.queue.isHeldAgainst(ticket),
@@ -139,24 +172,24 @@ public final class KeyScheduler {
     if (!ticket.isQueued) {
       return;
     }
-    for (KeyQueue.Node node : ticket.nodes) {
-      KeyQueue queue = node.queue;
-      if (ticket.isHolding) {
-        queue.holders.removeNode(node);
-        listener.onHoldEnded(queue.key);
-      }
-      if (ticket.isHolding ? queue.holders.first == null : queue.removeWaiter(node)) {
-        scheduleQueue(queue);
-      }
-    }
+    boolean wasHolding = ticket.isHolding;
     ticket.isQueued = false;
     ticket.isHolding = false;
+    for (KeyQueue.Node node : ticket.nodes) {
+      KeyQueue queue = node.queue;
+      if (queue != null && (wasHolding ? queue.removeHolder(node) : queue.removeWaiter(node))) {
+        scheduleQueue(queue);
+      }
+      if (wasHolding) {
+        listener.onHoldEnded(node.key);
+      }
+    }
   }
 
   /** Returns whether the waiting {@code ticket} of another shard is next on all its keys. */
   public boolean canHold(Ticket ticket) {
     for (KeyQueue.Node node : ticket.nodes) {
-      if (!node.queue.canHold(ticket)) {
+      if (node.queue != null && !node.queue.canHold(ticket)) {
         return false;
       }
     }
@@ -167,6 +200,9 @@ public final class KeyScheduler {
   public void holdKeys(Ticket ticket) {
     for (KeyQueue.Node node : ticket.nodes) {
       KeyQueue queue = node.queue;
+      if (queue == null) {
+        continue;
+      }
       Invariants.check(
           !queue.isHeldAgainst(ticket),
           "attempt %d of shard %d is granted a key that it cannot share with its holders",
@@ -189,7 +225,9 @@ public final class KeyScheduler {
     ticket.isHolding = true;
     ticket.holdNumber = ++holdCount;
     for (KeyQueue.Node node : ticket.nodes) {
-      node.queue.addHolder(node);
+      if (node.queue != null) {
+        node.queue.addHolder(node);
+      }
     }
   }
 
@@ -199,7 +237,7 @@ public final class KeyScheduler {
    */
   public boolean requestRun(Ticket ticket) {
     for (KeyQueue.Node node : ticket.nodes) {
-      if (!node.queue.canRun(ticket)) {
+      if (node.queue != null && !node.queue.canRun(ticket)) {
         node.queue.addReadyTicket(ticket);
         return false;
       }
@@ -243,17 +281,20 @@ public final class KeyScheduler {
    * transaction, which follows every barrier.
    */
   public boolean isAvailable(Object key, @Nullable Ticket ticket) {
-    KeyQueue queue = findQueue(key);
-    return queue == null
-        || (ticket == null
-            ? queue.holders.first == null && queue.barrierCount == 0
-            : queue.canRun(ticket));
+    KeyEntry entry = entries.findEntry(key);
+    if (entry == null || (entry instanceof KeyQueue.Node node && node.ticket.equals(ticket))) {
+      return true;
+    }
+    KeyQueue queue = getQueue(entry);
+    return ticket == null
+        ? queue.holders.first == null && queue.barrierCount == 0
+        : queue.canRun(ticket);
   }
 
   /** Returns the oldest holder of {@code key}, a result of {@link #getKey}, if any. */
   public @Nullable Ticket findHolder(Object key) {
-    KeyQueue queue = findQueue(key);
-    return queue == null || queue.holders.first == null ? null : queue.holders.first.ticket;
+    KeyEntry entry = entries.findEntry(key);
+    return entry == null ? null : entry.findHolder();
   }
 
   /**
@@ -261,7 +302,8 @@ public final class KeyScheduler {
    * that was granted last, so the others are usually free when it is.
    */
   public @Nullable ObjectName findNameHeldSince(long count, Predicate<ObjectName> filter) {
-    return queues.keySet().stream()
+    return entries.copyEntries().stream()
+        .map(entry -> entry.key)
         .filter(
             key -> key instanceof ObjectName name && filter.test(name) && isHeldSince(key, count))
         .map(ObjectName.class::cast)
@@ -278,9 +320,5 @@ public final class KeyScheduler {
   public boolean isHeldSince(Object key, long count) {
     Ticket holder = findHolder(key);
     return holder != null && holder.holdNumber <= count;
-  }
-
-  private @Nullable KeyQueue findQueue(Object key) {
-    return queues.isEmpty() ? null : queues.get(key);
   }
 }

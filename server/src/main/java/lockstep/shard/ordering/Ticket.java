@@ -1,6 +1,7 @@
 package lockstep.shard.ordering;
 
 import lockstep.shard.collection.IdTable;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt as a member of the queues of one shard. Its id is the attempt's. */
 public abstract class Ticket extends IdTable.Entry {
@@ -10,6 +11,9 @@ public abstract class Ticket extends IdTable.Entry {
 
   /** One per key, in the order of {@link KeyScheduler#getKey}. */
   KeyQueue.Node[] nodes = NO_NODES;
+
+  /** Null unless this shard coordinates the attempt. */
+  @Nullable Batch batch;
 
   long rank;
   boolean isQueued;
@@ -40,12 +44,14 @@ public abstract class Ticket extends IdTable.Entry {
 
   /** Returns whether key number {@code index} has another holder. */
   public final boolean isSharingKey(int index) {
-    return nodes[index].queue.hasSeveralHolders();
+    KeyQueue queue = nodes[index].queue;
+    return queue != null && queue.hasSeveralHolders();
   }
 
-  /** Returns the number of ranks that wait for key number {@code index}. */
+  /** Returns the number of ranks that wait for key number {@code index} of this waiting ticket. */
   public final int countWaitingRanks(int index) {
-    return nodes[index].queue.slotCount;
+    KeyQueue queue = nodes[index].queue;
+    return queue == null ? 1 : queue.slotCount;
   }
 
   /** Returns whether another shard coordinates the attempt. */

@@ -33,6 +33,9 @@ public final class Retransmitter {
 
   private final long[] answeredNanos;
 
+  /** No unanswered message was sent before this time. */
+  private long oldestSentNanos;
+
   public Retransmitter(Term term, List<Sender> senders) {
     this.term = term;
     this.senders = senders;
@@ -40,6 +43,7 @@ public final class Retransmitter {
     pingNanos = new long[term.shardMap.shardCount()];
     Arrays.fill(pingNanos, term.context.nanoTime());
     answeredNanos = pingNanos.clone();
+    oldestSentNanos = term.context.nanoTime();
   }
 
   /** Repeats what was sent to {@code shard}, which has a new leader or a new connection. */
@@ -47,7 +51,12 @@ public final class Retransmitter {
     senders.forEach(sender -> sender.retransmitMessages((target, sentNanos) -> target == shard));
   }
 
+  /** Visits the unanswered messages only if one can be overdue. */
   public void handleTick() {
+    if (term.context.nanoTime() - oldestSentNanos < intervalNanos) {
+      return;
+    }
+    oldestSentNanos = term.context.nanoTime();
     LossDetector detector = this::confirmLoss;
     senders.forEach(sender -> sender.retransmitMessages(detector));
   }
@@ -55,6 +64,9 @@ public final class Retransmitter {
   /** Pings {@code shard} if only that is missing, so that a later call can return true. */
   private boolean confirmLoss(int shard, long sentNanos) {
     long nowNanos = term.context.nanoTime();
+    if (sentNanos - oldestSentNanos < 0) {
+      oldestSentNanos = sentNanos;
+    }
     if (nowNanos - sentNanos < intervalNanos) {
       return false;
     } else if (answeredNanos[shard] - sentNanos > 0) {

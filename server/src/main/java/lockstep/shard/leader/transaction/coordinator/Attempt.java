@@ -8,7 +8,6 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
-import lockstep.shard.ordering.Batch;
 import lockstep.shard.ordering.Ticket;
 import lockstep.shard.routing.RouteBasis;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,6 @@ final class Attempt extends Ticket {
   /** What the last run of the call certainly needed. */
   @Nullable Footprint needed;
 
-  @Nullable Batch batch;
   RouteBasis basis = RouteBasis.NO_BUSY_KEY;
 
   /** The code of the call, which the shard may evict while the attempt waits. */

@@ -1,14 +1,12 @@
 package lockstep.shard.leader.transaction.coordinator;
 
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.ArrayDeque;
 import lockstep.invariant.Invariants;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.collection.EntryTable;
 import lockstep.shard.leader.link.LinkTransport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteObjects {
   private static final int MAX_REMEMBERED_SIZES = 256;
 
-  static final class Entry {
+  static final class Entry extends EntryTable.Entry {
     final int owner;
     final ObjectName name;
     @Nullable StoredObject object;
@@ -27,8 +25,11 @@ public final class RemoteObjects {
     /** The number of commands of the link that {@link #object} reflects. */
     private long commandCount;
 
-    /** Attempts with this key, and writes to it that the participant has not acknowledged. */
+    /** Attempts with this key, plus 1 while the entry is in {@link Owner#writtenEntries}. */
     private int referenceCount;
+
+    /** The acknowledgement that the entry waits for in {@link Owner#writtenEntries}, or 0. */
+    private long awaitedCount;
 
     /** Attempts to which the key is granted. While there is one, {@link #object} is current. */
     int grantCount;
@@ -40,6 +41,7 @@ public final class RemoteObjects {
     boolean isRequested;
 
     private Entry(int owner, ObjectName name) {
+      super(name);
       this.owner = owner;
       this.name = name;
     }
@@ -58,13 +60,15 @@ public final class RemoteObjects {
     }
   }
 
-  private record Write(Entry entry, long commandCount) {}
-
   /** The counts of two links are not comparable, so a key that moves has an entry per owner. */
-  private record OwnedKey(int owner, ObjectName name) {}
+  private static final class Owner {
+    final EntryTable<Entry> entries = new EntryTable<>();
 
-  private final Map<OwnedKey, Entry> entries = new HashMap<>();
-  private final List<Write> unacknowledgedWrites = new ArrayList<>();
+    /** Those with writes that this owner has not acknowledged, about in the order of the writes. */
+    final ArrayDeque<Entry> writtenEntries = new ArrayDeque<>(0);
+  }
+
+  private final @Nullable Owner[] owners;
 
   private final LinkTransport transport;
   private final MemoryAccount account;
@@ -73,14 +77,25 @@ public final class RemoteObjects {
   private final Object2IntLinkedOpenHashMap<ObjectName> recentSizes =
       new Object2IntLinkedOpenHashMap<>();
 
-  public RemoteObjects(LinkTransport transport, MemoryAccount account) {
+  public RemoteObjects(int shardCount, LinkTransport transport, MemoryAccount account) {
+    owners = new Owner[shardCount];
     this.transport = transport;
     this.account = account;
   }
 
+  private Owner getOwner(int shard) {
+    Owner owner = owners[shard];
+    if (owner == null) {
+      owner = new Owner();
+      owners[shard] = owner;
+    }
+    return owner;
+  }
+
   Entry acquireEntry(int owner, ObjectName name) {
-    Entry entry =
-        entries.computeIfAbsent(new OwnedKey(owner, name), key -> new Entry(key.owner, key.name));
+    Entry created = new Entry(owner, name);
+    Entry present = getOwner(owner).entries.addIfAbsent(created);
+    Entry entry = present == null ? created : present;
     if (entry.referenceCount++ == 0 && !recentSizes.isEmpty() && !account.getPool().isExhausted()) {
       reserveBytes(entry, recentSizes.removeInt(name));
     }
@@ -101,7 +116,7 @@ public final class RemoteObjects {
     Invariants.checkOrder(
         "a remote key's grantCount", entry.grantCount, "referenceCount", entry.referenceCount);
     if (entry.referenceCount == 0) {
-      entries.remove(new OwnedKey(entry.owner, entry.name));
+      getOwner(entry.owner).entries.removeEntry(entry);
       if (entry.reservedBytes > 0) {
         account.addBytes(-entry.reservedBytes);
         rememberSize(entry);
@@ -123,21 +138,29 @@ public final class RemoteObjects {
 
     entry.object = object;
     entry.commandCount = transport.getSentCount(entry.owner);
-    entry.referenceCount++;
-    unacknowledgedWrites.add(new Write(entry, entry.commandCount));
+    if (entry.awaitedCount == 0) {
+      entry.referenceCount++;
+      awaitAcknowledgement(entry);
+    }
   }
 
-  /** Forgets the writes that their owners have acknowledged. */
-  public void forgetAcknowledgedWrites() {
-    int keptCount = 0;
-    for (int index = 0; index < unacknowledgedWrites.size(); index++) {
-      Write write = unacknowledgedWrites.get(index);
-      if (write.commandCount() <= transport.getAcknowledgedCount(write.entry().owner)) {
-        releaseEntry(write.entry());
+  private void awaitAcknowledgement(Entry entry) {
+    entry.awaitedCount = entry.commandCount;
+    getOwner(entry.owner).writtenEntries.addLast(entry);
+  }
+
+  /** Forgets the writes that {@code shard} has acknowledged. */
+  public void forgetAcknowledgedWrites(int shard) {
+    ArrayDeque<Entry> entries = getOwner(shard).writtenEntries;
+    long acknowledgedCount = entries.isEmpty() ? 0 : transport.getAcknowledgedCount(shard);
+    while (!entries.isEmpty() && entries.getFirst().awaitedCount <= acknowledgedCount) {
+      Entry entry = entries.removeFirst();
+      if (entry.commandCount > acknowledgedCount) {
+        awaitAcknowledgement(entry);
       } else {
-        unacknowledgedWrites.set(keptCount++, write);
+        entry.awaitedCount = 0;
+        releaseEntry(entry);
       }
     }
-    unacknowledgedWrites.subList(keptCount, unacknowledgedWrites.size()).clear();
   }
 }

@@ -115,9 +115,7 @@ public final class Sequencer implements Retransmitter.Sender {
     }
     scheduler.detachTicket(attempt);
     advanceSuccessor(attempt);
-    if (attempt.batch != null) {
-      attempt.batch.close();
-    }
+
     for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
       Attempt.Part part = attempt.parts.get(partIndex);
       discardGrant(part);
@@ -191,10 +189,9 @@ public final class Sequencer implements Retransmitter.Sender {
    */
   private void proposeRank(Attempt attempt, long bound) {
     long lowest = Math.max(attempt.getRank(), scheduler.findLowestRank(attempt));
-    attempt.batch = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
-    Invariants.checkOrder(
-        "an attempt's rank", attempt.getRank(), "its next rank", attempt.batch.rank);
-    scheduler.enqueueTicket(attempt, attempt.batch.rank, attempt.parts.isEmpty());
+    long rank = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
+    Invariants.checkOrder("an attempt's rank", attempt.getRank(), "its next rank", rank);
+    scheduler.enqueueTicket(attempt, rank, attempt.parts.isEmpty());
     advanceSuccessor(attempt);
     for (int index = 0; index < attempt.parts.size(); index++) {
       discardGrant(attempt.parts.get(index));
