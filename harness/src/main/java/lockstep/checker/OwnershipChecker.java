@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.MovedKeys;
@@ -42,7 +43,7 @@ public final class OwnershipChecker {
     if (command instanceof Command.Grant grant) {
       keys = grant.proposal().footprint().keys();
     } else if (command instanceof Command.Execute execute) {
-      keys = execute.execution().findEffects(state.shard).listWrittenKeys();
+      keys = execute.execution().localEffects().listWrittenKeys();
     } else if (command instanceof Command.Commit commit) {
       keys = commit.outcome().effects().listWrittenKeys();
     } else if (command instanceof Command.Swap swap) {
@@ -74,9 +75,9 @@ public final class OwnershipChecker {
       hasProgress = false;
       for (ShardState source : states) {
         for (Link link : source.links.findUsedLinks()) {
-          List<LinkCommand> commands = link.decodeOutbox(0).toList();
+          List<EncodedCommand> commands = link.copyOutbox(0);
           link.trimOutbox(link.getSentCount());
-          for (LinkCommand command : commands) {
+          for (EncodedCommand command : commands) {
             new Command.Receive(source.shard, command).applyTo(states.get(link.getShard()));
             hasProgress = true;
           }
@@ -107,7 +108,7 @@ public final class OwnershipChecker {
       movedKeys.addAll(state.movedKeys.getKeys());
       movedKeys.addAll(state.adoptedKeys.getKeys());
       for (Link link : state.links.findUsedLinks()) {
-        for (LinkCommand command : link.decodeOutbox(0).toList()) {
+        for (LinkCommand command : link.decodeOutbox()) {
           if (command instanceof LinkCommand.Adopt adopt) {
             sentKeys.add(adopt.key());
           } else if (command instanceof LinkCommand.Return returned) {

@@ -96,7 +96,7 @@ public final class SequencingChecker {
         });
     // A key brings the position of its move from its previous owner.
     lastPositions.clear();
-    state.links.setListener((link, command) -> readDeparture(command));
+    state.links.setListener((link, command) -> readDeparture(command.decode()));
     Map<AttemptKey, Proposal> grants = new HashMap<>();
     for (ShardLog.Step step : log.steps()) {
       if (step instanceof ShardLog.LoggedCommand logged) {
@@ -191,24 +191,28 @@ public final class SequencingChecker {
     executions.put(new AttemptKey(shard, execute.attemptId()), execute);
     execute
         .execution()
-        .findEffects(shard)
+        .localEffects()
         .listWrittenKeys()
         .forEach(name -> useKey(name, execute.position()));
 
-    for (Execution.Part part : execute.execution().parts()) {
-      Effects effects = part.effects().decode();
-      List<ObjectName> channels = effects.puts().stream().map(Effects.Put::channel).toList();
-      require(
-          isOwner(
-              part.owner(),
-              new Footprint(effects.listWrittenKeys(), effects.acknowledgements(), channels)),
-          "own shards",
-          "has effects that are not for shard " + part.owner(),
-          execute);
-      effects.puts().stream()
-          .filter(put -> Envelope.parse(put.value()).delayMillis() == 0)
-          .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
-    }
+    readEffects(shard, execute.execution().localEffects(), execute);
+    execute
+        .execution()
+        .parts()
+        .forEach(part -> readEffects(part.owner(), part.decodeEffects(), execute));
+  }
+
+  private void readEffects(int owner, Effects effects, Command.Execute execute) {
+    List<ObjectName> channels = effects.puts().stream().map(Effects.Put::channel).toList();
+    require(
+        isOwner(
+            owner, new Footprint(effects.listWrittenKeys(), effects.acknowledgements(), channels)),
+        "own shards",
+        "has effects that are not for shard " + owner,
+        execute);
+    effects.puts().stream()
+        .filter(put -> Envelope.parse(put.value()).delayMillis() == 0)
+        .forEach(put -> putPositions.put(ByteBuffer.wrap(put.value()), execute.position()));
   }
 
   private void useKey(ObjectName name, long position) {
@@ -228,10 +232,9 @@ public final class SequencingChecker {
             .filter(
                 part ->
                     byShard.containsKey(part.owner())
-                        || !part.effects().decode().isEmpty()
+                        || !part.decodeEffects().isEmpty()
                         || !droppedClaims.contains(new Claim(key, part.owner())))
             .map(Execution.Part::owner)
-            .filter(owner -> owner != key.coordinator())
             .toList();
     require(
         byShard.keySet().equals(Set.copyOf(participants)),
@@ -278,9 +281,9 @@ public final class SequencingChecker {
     executions.forEach(
         (key, execute) ->
             require(
-                !execute.execution().findEffects(key.coordinator()).writes().isEmpty()
-                    || execute.execution().parts().stream()
-                        .anyMatch(part -> !part.effects().decode().puts().isEmpty()),
+                !execute.execution().localEffects().writes().isEmpty()
+                    || execute.execution().parts().stream().anyMatch(Execution.Part::hasPuts)
+                    || !execute.execution().localEffects().puts().isEmpty(),
                 "own shards",
                 "ran on shard " + key.coordinator(),
                 execute));

@@ -84,7 +84,7 @@ public final class SnapshotReplayChecker {
               recordOutput(RESULT_CODEC, result, session.getId(), sequence));
       state.watches.setListener(
           (event, sessionIds) -> recordOutput(EVENT_CODEC, event, sessionIds.toLongArray()));
-      state.links.setListener((link, command) -> recordOutput(LINK_CODEC, command));
+      state.links.setListener((link, command) -> recordOutput(LINK_CODEC, command.decode()));
       state.heldPuts.setListener(
           (coordinator, attemptId) -> recordOutput(LONG_CODEC, attemptId, coordinator));
     }

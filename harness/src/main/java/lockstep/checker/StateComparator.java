@@ -35,8 +35,6 @@ final class StateComparator {
           "Channel.lastParkedNumber",
           "DelaySchedule.lastDueMillis",
           "Entry.next",
-          "Link.buffer",
-          "LinkTable.buffer",
           "ObjectName.hash",
           "ObjectName.shardHash",
           "OrderingKeyTable.blockedValues",

@@ -298,7 +298,7 @@ final class PlantedBugs {
             "isAbandonable() { return true;"),
         new PlantedBug(
             "a participant logs another position than the coordinator",
-            "shard.transaction.Coordinator",
+            "shard.leader.transaction.coordinator.RunEffects",
             "new LinkCommand.Commit(apply, position)",
             "new LinkCommand.Commit(apply, position + 1)"),
         new PlantedBug(

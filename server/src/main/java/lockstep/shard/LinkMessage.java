@@ -9,6 +9,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
@@ -32,7 +33,11 @@ public sealed interface LinkMessage {
 
   /** Command number {@code sequence} of the sender's outbox, counted from 0. */
   @Tag(0)
-  record Deliver(long sequence, LinkCommand command) implements LinkMessage {}
+  record Deliver(long sequence, EncodedCommand encoded) implements LinkMessage {
+    public LinkCommand command() {
+      return encoded.decode();
+    }
+  }
 
   /** An acknowledgement that no other message carried. */
   @Tag(1)

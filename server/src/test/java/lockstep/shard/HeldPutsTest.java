@@ -9,7 +9,6 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
@@ -36,8 +35,7 @@ class HeldPutsTest {
         new Effects(List.of(), List.of(), List.of(new Effects.Put(channel, value.getBytes(UTF_8))));
     state.participant.applyDecision(
         coordinator,
-        new LinkCommand.Commit(
-            new LinkCommand.Apply(ATTEMPT_ID, EncodedEffects.encode(effects), null), position));
+        new LinkCommand.Commit(new LinkCommand.Apply(ATTEMPT_ID, effects, null), position));
   }
 
   @Test

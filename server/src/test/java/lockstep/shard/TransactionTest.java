@@ -13,7 +13,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.shard.leader.object.ReadResponder;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedEffects;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.ObjectWrite;
 import org.junit.jupiter.api.AfterEach;
@@ -484,7 +484,7 @@ class TransactionTest {
     ShardLeader leader = fixture.shards.get(1).leader;
     leader.handleLinkMessage(
         0,
-        new LinkMessage.Deliver(0, new LinkCommand.Apply(1, EncodedEffects.encode(effects), null)));
+        new LinkMessage.Deliver(0, EncodedCommand.encode(new LinkCommand.Apply(1, effects, null))));
     leader.handleLinkMessage(0, new LinkMessage.Resend(9));
     leader.handleTick();
     assertThat(leader.getEntryBytes()).isZero();

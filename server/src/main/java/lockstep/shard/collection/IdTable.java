@@ -26,6 +26,10 @@ public final class IdTable<E extends IdTable.Entry> {
       this.id = id;
     }
 
+    protected final int getNamespace() {
+      return namespace;
+    }
+
     public final long getId() {
       return id;
     }

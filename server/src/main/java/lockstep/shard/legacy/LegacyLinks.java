@@ -16,7 +16,6 @@ import lockstep.shard.legacy.LegacyLinkCommand.DropAttempts;
 import lockstep.shard.legacy.LegacyLinkCommand.Replay;
 import lockstep.shard.legacy.LegacyLinkCommand.ReplayCommit;
 import lockstep.shard.legacy.LegacyLinkCommand.Step;
-import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.snapshot.SnapshotReader;
@@ -125,7 +124,7 @@ final class LegacyLinks {
     return new LinkCommand.Commit(
         new LinkCommand.Apply(
             apply.attemptId(),
-            EncodedEffects.encode(apply.effects()),
+            apply.effects(),
             bundle == null ? null : new LinkCommand.Bundle(bundle.id(), bundle.content())),
         decision.position());
   }

@@ -4,17 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import lockstep.wire.WireWriter;
 
 /** The permanent, ordered connection between this shard and one other, in both directions. */
 public final class Link {
   private static final int COMMAND_OVERHEAD_BYTES = 32;
 
   private final int shard;
-
-  /** Empty between calls, and shared by the links of a shard. */
-  private final WireWriter buffer;
 
   /** The encoded commands that the other shard may not have applied. */
   private final ArrayDeque<byte[]> outbox = new ArrayDeque<>(0);
@@ -26,9 +21,8 @@ public final class Link {
   /** The sequence number that follows the last {@link LinkCommand.Recovery} of the outbox, or 0. */
   private long recoveryEndSequence;
 
-  Link(int shard, WireWriter buffer) {
+  Link(int shard) {
     this.shard = shard;
-    this.buffer = buffer;
   }
 
   public int getShard() {
@@ -36,10 +30,15 @@ public final class Link {
   }
 
   /** Returns the commands of the outbox from sequence number {@code sequence} on. */
-  public Stream<LinkCommand> decodeOutbox(long sequence) {
+  public List<EncodedCommand> copyOutbox(long sequence) {
     return outbox.stream()
         .skip(Math.max(0, sequence - firstOutboxSequence))
-        .map(LinkCommand.CODEC::decode);
+        .map(EncodedCommand::new)
+        .toList();
+  }
+
+  public List<LinkCommand> decodeOutbox() {
+    return captureOutbox().get();
   }
 
   /** Returns a supplier of the present outbox, which any thread may call later. */
@@ -52,8 +51,8 @@ public final class Link {
     return outbox.size();
   }
 
-  public LinkCommand decodeLastCommand() {
-    return LinkCommand.CODEC.decode(outbox.getLast());
+  public EncodedCommand getLastCommand() {
+    return new EncodedCommand(outbox.getLast());
   }
 
   public long getOutboxBytes() {
@@ -115,7 +114,7 @@ public final class Link {
   /** Returns the committed effects in the outbox, as commands that need no sequence number. */
   public List<LinkCommand.Replay> createReplays() {
     List<LinkCommand.Replay> replays = new ArrayList<>();
-    for (LinkCommand command : decodeOutbox(0).toList()) {
+    for (LinkCommand command : decodeOutbox()) {
       if (command instanceof LinkCommand.Replay replay) {
         replays.add(replay);
       } else if (command instanceof LinkCommand.Decision decision
@@ -128,12 +127,15 @@ public final class Link {
   }
 
   void addCommand(LinkCommand command) {
-    LinkCommand.CODEC.write(buffer, command);
-    outbox.addLast(buffer.toByteArray());
-    outboxBytes += COMMAND_OVERHEAD_BYTES + buffer.size();
-    buffer.clear();
+    addEncodedCommand(EncodedCommand.encode(command));
     if (command instanceof LinkCommand.Recovery) {
       recoveryEndSequence = getSentCount();
     }
+  }
+
+  /** Adds {@code command}, which is no {@link LinkCommand.Recovery}. */
+  void addEncodedCommand(EncodedCommand command) {
+    outbox.addLast(command.bytes);
+    outboxBytes += COMMAND_OVERHEAD_BYTES + command.bytes.length;
   }
 }

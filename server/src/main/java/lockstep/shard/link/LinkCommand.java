@@ -40,14 +40,9 @@ public sealed interface LinkCommand {
    * @param bundle the code of a validator that {@code effects} installs
    */
   @Tag(3)
-  record Apply(long attemptId, EncodedEffects encodedEffects, @Nullable Bundle bundle)
-      implements Decision {
+  record Apply(long attemptId, Effects effects, @Nullable Bundle bundle) implements Decision {
     public static Apply createAbort(long attemptId) {
-      return new Apply(attemptId, EncodedEffects.NONE, null);
-    }
-
-    public Effects effects() {
-      return encodedEffects.decode();
+      return new Apply(attemptId, Effects.NONE, null);
     }
 
     @Override

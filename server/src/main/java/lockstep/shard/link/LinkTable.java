@@ -7,7 +7,6 @@ import java.util.List;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
-import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The links of a shard. */
@@ -16,7 +15,7 @@ public final class LinkTable {
   public interface Listener {
     Listener NONE = (link, command) -> {};
 
-    void onCommandAdded(Link link, LinkCommand command);
+    void onCommandAdded(Link link, EncodedCommand command);
   }
 
   private record LinkImage(int shard, long firstOutboxSequence, long receivedCount) {}
@@ -25,7 +24,7 @@ public final class LinkTable {
   private static final Codec<LinkImage> LINK_CODEC = Codec.of(LinkImage.class);
 
   private final @Nullable Link[] links;
-  private final WireWriter buffer = new WireWriter();
+
   private Listener listener = Listener.NONE;
   private int ownEpoch;
 
@@ -59,7 +58,7 @@ public final class LinkTable {
   public Link getLink(int shard) {
     Link link = links[shard];
     if (link == null) {
-      link = new Link(shard, buffer);
+      link = new Link(shard);
       links[shard] = link;
     }
     return link;
@@ -77,8 +76,13 @@ public final class LinkTable {
   }
 
   public void sendCommand(int shard, LinkCommand command) {
+    sendCommand(shard, EncodedCommand.encode(command));
+  }
+
+  /** Sends {@code command}, which is no {@link LinkCommand.Recovery}. */
+  public void sendCommand(int shard, EncodedCommand command) {
     Link link = getLink(shard);
-    link.addCommand(command);
+    link.addEncodedCommand(command);
     listener.onCommandAdded(link, command);
   }
 

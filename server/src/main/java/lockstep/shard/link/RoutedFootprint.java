@@ -1,12 +1,12 @@
 package lockstep.shard.link;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
+import lockstep.shard.collection.SmallLists;
 
 /** A footprint whose names are grouped by their owners, in the order of each owner's first name. */
 public final class RoutedFootprint {
@@ -25,15 +25,24 @@ public final class RoutedFootprint {
     this.names = names;
     for (int index = 0; index < names.keys().size(); index++) {
       ObjectName key = names.keys().get(index);
-      getOrAddPart(keyOwners.applyAsInt(key)).keys().add(key);
+      int partIndex = getOrAddPart(keyOwners.applyAsInt(key));
+      Footprint part = parts[partIndex];
+      parts[partIndex] = new Footprint(SmallLists.append(part.keys(), key), List.of(), List.of());
     }
     for (int index = 0; index < names.deliveries().size(); index++) {
       DeliveryId delivery = names.deliveries().get(index);
-      getOrAddPart(shardMap.getOwner(delivery.channel())).deliveries().add(delivery);
+      int partIndex = getOrAddPart(shardMap.getOwner(delivery.channel()));
+      Footprint part = parts[partIndex];
+      parts[partIndex] =
+          new Footprint(part.keys(), SmallLists.append(part.deliveries(), delivery), List.of());
     }
     for (int index = 0; index < names.putChannels().size(); index++) {
       ObjectName channel = names.putChannels().get(index);
-      getOrAddPart(shardMap.getOwner(channel)).putChannels().add(channel);
+      int partIndex = getOrAddPart(shardMap.getOwner(channel));
+      Footprint part = parts[partIndex];
+      parts[partIndex] =
+          new Footprint(
+              part.keys(), part.deliveries(), SmallLists.append(part.putChannels(), channel));
     }
   }
 
@@ -67,25 +76,19 @@ public final class RoutedFootprint {
     return Footprint.EMPTY;
   }
 
-  private Footprint getOrAddPart(int owner) {
-    Footprint part = findPart(owner);
-    if (!part.isEmpty()) {
-      return part;
-    } else if (partCount == parts.length) {
+  /** Returns the index of the part of {@code owner}. */
+  private int getOrAddPart(int owner) {
+    for (int index = 0; index < partCount; index++) {
+      if (owners[index] == owner) {
+        return index;
+      }
+    }
+    if (partCount == parts.length) {
       owners = Arrays.copyOf(owners, 2 * partCount);
       parts = Arrays.copyOf(parts, 2 * partCount);
     }
     owners[partCount] = owner;
-    parts[partCount] =
-        new Footprint(
-            createPartList(names.keys()),
-            createPartList(names.deliveries()),
-            createPartList(names.putChannels()));
-    return parts[partCount++];
-  }
-
-  /** Returns an empty list to which the elements of {@code elements} can be added. */
-  private static <T> List<T> createPartList(List<T> elements) {
-    return elements.isEmpty() ? List.of() : new ArrayList<>(0);
+    parts[partCount] = Footprint.EMPTY;
+    return partCount++;
   }
 }

@@ -12,6 +12,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.Proposal;
@@ -319,9 +320,14 @@ public sealed interface Command {
 
   /** Consumes the next command of the link from {@code source}. */
   @Tag(30)
-  record Receive(int source, LinkCommand command) implements Command {
+  record Receive(int source, EncodedCommand encoded) implements Command {
+    public LinkCommand command() {
+      return encoded.decode();
+    }
+
     @Override
     public void applyTo(ShardState state) {
+      LinkCommand command = command();
       state.links.getLink(source).countReceivedCommand();
       if (command instanceof LinkCommand.Recovery recovery) {
         StateRecovery.applyCommand(state, source, recovery);

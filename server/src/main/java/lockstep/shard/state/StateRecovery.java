@@ -54,10 +54,7 @@ public final class StateRecovery {
 
   /** Returns the writes and keys on their way to {@code home}, which may exist nowhere else. */
   static List<LinkCommand> listUpdates(ShardState state, int home) {
-    return state
-        .links
-        .getLink(home)
-        .decodeOutbox(0)
+    return state.links.getLink(home).decodeOutbox().stream()
         .filter(LinkCommand.Update.class::isInstance)
         .toList();
   }

@@ -32,11 +32,15 @@ public final class Claim extends IdTable.Entry {
     }
   }
 
-  private final int coordinator;
   private final long rank;
   private final int step;
   private final long lowestPosition;
   final Footprint footprint;
+
+  /** These repeat {@link #footprint}, which is rarely in the CPU cache when the claim ends. */
+  final int deliveryCount;
+
+  final boolean hasPutChannels;
 
   /** Immutable. */
   List<Reservation> reservations = List.of();
@@ -52,10 +56,12 @@ public final class Claim extends IdTable.Entry {
       Footprint footprint) {
     super(coordinator, attemptId);
     this.lowestPosition = lowestPosition;
-    this.coordinator = coordinator;
+
     this.step = step;
     this.rank = rank;
     this.footprint = footprint;
+    deliveryCount = footprint.deliveries().size();
+    hasPutChannels = !footprint.putChannels().isEmpty();
   }
 
   /** Returns this shard's lower bound on the position of the attempt. */
@@ -64,7 +70,7 @@ public final class Claim extends IdTable.Entry {
   }
 
   public int getCoordinator() {
-    return coordinator;
+    return getNamespace();
   }
 
   public int getStep() {

@@ -90,7 +90,7 @@ public final class ClaimTable {
   void addClaim(Claim claim, List<ObjectName> turnChannels) {
     registerClaim(claim);
     List<DeliveryId> deliveries = claim.footprint.deliveries();
-    if (!claim.footprint.putChannels().isEmpty()) {
+    if (claim.hasPutChannels) {
       List<Reservation> reservations = new ArrayList<>();
       for (ObjectName channel : claim.footprint.putChannels()) {
         reservations.add(channels.reserveRoom(channel, turnChannels.contains(channel), deliveries));
@@ -109,20 +109,26 @@ public final class ClaimTable {
         claim.getId(),
         claim.getCoordinator());
     claims.addEntry(claim);
-    heldPuts.addClaim(claim);
+    if (claim.hasPutChannels) {
+      heldPuts.addClaim(claim);
+    }
   }
 
-  /** Removes {@code claim}, and ends its reservations. A request that it bound is deferred. */
-  void removeClaim(Claim claim) {
-    List<DeliveryId> deliveries = claim.footprint.deliveries();
-    for (int index = 0; index < deliveries.size(); index++) {
-      channels.unlockDelivery(deliveries.get(index));
+  /**
+   * Removes {@code claim}, and ends its locks and reservations. A request that it bound is
+   * deferred.
+   *
+   * @param acknowledgedCount how many of its deliveries its attempt has acknowledged
+   */
+  void removeClaim(Claim claim, int acknowledgedCount) {
+    if (acknowledgedCount < claim.deliveryCount) {
+      claim.footprint.deliveries().forEach(channels::unlockDelivery);
     }
     claims.removeEntry(claim.getCoordinator(), claim.getId());
-    for (int index = 0; index < claim.reservations.size(); index++) {
-      channels.endReservation(claim.reservations.get(index));
+    if (claim.hasPutChannels) {
+      claim.reservations.forEach(channels::endReservation);
+      heldPuts.removeClaim(claim);
     }
-    heldPuts.removeClaim(claim);
     if (claim.binding != null) {
       claim.binding.session().setPending(claim.binding.sequence(), PendingRequest.DEFERRED);
     }

@@ -11,7 +11,6 @@ import lockstep.invariant.Invariants;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedEffects;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
@@ -109,7 +108,7 @@ public final class Coordinator {
         "position %d does not follow position %d",
         position,
         claims.getHighestPosition());
-    Effects localEffects = execution.findEffects(shard);
+    Effects localEffects = execution.localEffects();
     claims.recordPosition(position);
     applier.applyExecuted(localEffects, shard, attemptId, position);
     Result result = execution.createResult(objects);
@@ -122,20 +121,20 @@ public final class Coordinator {
       putPositions.add(new LinkPosition(shard, 0));
     }
     for (int index = 0; index < parts.size(); index++) {
-      int participant = parts.get(index).owner();
-      if (participant == shard) {
-        continue;
+      Execution.Part part = parts.get(index);
+      int participant = part.owner();
+      if (participant == request.origin()) {
+        links.sendCommand(
+            participant,
+            new LinkCommand.Complete(
+                addBundle(part, execution), position, isWithheld ? null : result));
+      } else if (execution.validatorBundle() != null) {
+        links.sendCommand(
+            participant, new LinkCommand.Commit(addBundle(part, execution), position));
+      } else {
+        links.sendCommand(participant, part.decision());
       }
-      EncodedEffects effects = parts.get(index).effects();
-      LinkCommand.Apply apply =
-          new LinkCommand.Apply(
-              attemptId, effects, findBundle(effects, execution.validatorBundle()));
-      links.sendCommand(
-          participant,
-          participant == request.origin()
-              ? new LinkCommand.Complete(apply, position, isWithheld ? null : result)
-              : new LinkCommand.Commit(apply, position));
-      if (effects.hasPuts()) {
+      if (part.hasPuts()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
@@ -147,9 +146,9 @@ public final class Coordinator {
     }
   }
 
-  private boolean hasRemotePuts(List<Execution.Part> parts) {
+  private static boolean hasRemotePuts(List<Execution.Part> parts) {
     for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).owner() != shard && parts.get(index).effects().hasPuts()) {
+      if (parts.get(index).hasPuts()) {
         return true;
       }
     }
@@ -180,17 +179,21 @@ public final class Coordinator {
     sessions.completeRequest(sessions.getSession(request.sessionId()), request.sequence(), result);
   }
 
-  private LinkCommand.@Nullable Bundle findBundle(EncodedEffects effects, @Nullable BundleId id) {
+  /** Returns the effects of {@code part}, with the code of a validator that they install. */
+  private LinkCommand.Apply addBundle(Execution.Part part, Execution execution) {
+    LinkCommand.Apply apply = part.decodeDecision().apply();
+    BundleId id = execution.validatorBundle();
     if (id == null) {
-      return null;
+      return apply;
     }
-    for (ObjectWrite write : effects.decode().writes()) {
+    for (ObjectWrite write : apply.effects().writes()) {
       if (write instanceof ObjectWrite.Replace replace
           && id.equals(replace.object().findValidatorBundle())) {
-        return new LinkCommand.Bundle(id, bundles.getContent(id));
+        return new LinkCommand.Apply(
+            apply.attemptId(), apply.effects(), new LinkCommand.Bundle(id, bundles.getContent(id)));
       }
     }
-    return null;
+    return apply;
   }
 
   private void withholdResult(WithheldResult withheld) {

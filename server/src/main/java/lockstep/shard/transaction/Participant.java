@@ -69,7 +69,7 @@ public final class Participant {
       throw new IllegalStateException(
           "shard " + coordinator + " has no claim for attempt " + attemptId);
     }
-    claims.removeClaim(claim);
+    claims.removeClaim(claim, 0);
   }
 
   /**
@@ -120,7 +120,7 @@ public final class Participant {
     if (claim == null) {
       return;
     }
-    claims.removeClaim(claim);
+    claims.removeClaim(claim, apply.effects().acknowledgements().size());
     if (decision instanceof LinkCommand.Complete complete && claim.binding != null) {
       completeRequest(claim.binding, complete.result());
     }

@@ -10,7 +10,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedEffects;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.RequestId;
@@ -35,8 +35,10 @@ class ExecutionTest {
     ObjectName moved = findName(0);
     Execution execution =
         new Execution(
-            List.of(createPart(ORIGIN, moved, REMOTE_VALUE), createPart(0, adopted, LOCAL_VALUE)),
+            createEffects(adopted, LOCAL_VALUE),
+            List.of(createOriginPart(createEffects(moved, REMOTE_VALUE))),
             null,
+            ORIGIN,
             null);
     applyFromLog(1024, execution);
 
@@ -44,7 +46,7 @@ class ExecutionTest {
     assertThat(state.objects.findObject(moved)).isNull();
     assertThat(state.links.findUsedLinks()).extracting(Link::getShard).containsExactly(ORIGIN);
     LinkCommand.Complete decision =
-        (LinkCommand.Complete) state.links.getLink(ORIGIN).decodeLastCommand();
+        (LinkCommand.Complete) state.links.getLink(ORIGIN).getLastCommand().decode();
     assertThat(decision.apply().effects().listWrittenKeys()).containsExactly(moved);
     assertThat(((Result.Returned) decision.result()).value()).isEqualTo(REMOTE_VALUE);
   }
@@ -52,7 +54,7 @@ class ExecutionTest {
   @Test
   void repeatedPositionViolatesAnInvariant() {
     Execution execution =
-        new Execution(List.of(new Execution.Part(ORIGIN, EncodedEffects.NONE)), LOCAL_VALUE, null);
+        new Execution(Effects.NONE, List.of(createOriginPart(Effects.NONE)), LOCAL_VALUE, 0, null);
     applyFromLog(1024, execution);
     assertThatIllegalStateException()
         .isThrownBy(() -> applyFromLog(1024, execution))
@@ -66,11 +68,15 @@ class ExecutionTest {
     Command.CODEC.read(new WireReader(entry.toByteArray())).applyTo(state);
   }
 
-  private static Execution.Part createPart(int owner, ObjectName name, byte[] value) {
+  private static Execution.Part createOriginPart(Effects effects) {
+    LinkCommand decision = new LinkCommand.Commit(new LinkCommand.Apply(1, effects, null), 1024);
+    return new Execution.Part(ORIGIN, false, EncodedCommand.encode(decision));
+  }
+
+  private static Effects createEffects(ObjectName name, byte[] value) {
     ObjectWrite write =
         new ObjectWrite.Replace(name, new StoredObject(ObjectKind.REF, value, null, null), true);
-    return new Execution.Part(
-        owner, EncodedEffects.encode(new Effects(List.of(write), List.of(), List.of())));
+    return new Effects(List.of(write), List.of(), List.of());
   }
 
   private static ObjectName findName(int hashShard) {

@@ -7,9 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.Link;
-import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
 import lockstep.shard.link.LinkTable;
 import lockstep.shard.state.Command;
@@ -134,7 +134,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
   }
 
   @Override
-  public void onCommandAdded(Link link, LinkCommand command) {
+  public void onCommandAdded(Link link, EncodedCommand command) {
     Peer peer = getPeer(link.getShard());
     long sequence = link.getSentCount() - 1;
     if (peer.acknowledgedCount == sequence) {
@@ -153,7 +153,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
     }
     if (message instanceof LinkMessage.Resend && count == peer.acknowledgedCount) {
       long sequence = count;
-      for (LinkCommand command : peer.link.decodeOutbox(count).toList()) {
+      for (EncodedCommand command : peer.link.copyOutbox(count)) {
         term.context.sendToShard(source, new LinkMessage.Deliver(sequence++, command));
       }
     }
@@ -258,8 +258,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
     }
     if (peer.acknowledgedCount < link.getSentCount()) {
       term.context.sendToShard(
-          link.getShard(),
-          new LinkMessage.Deliver(link.getSentCount() - 1, link.decodeLastCommand()));
+          link.getShard(), new LinkMessage.Deliver(link.getSentCount() - 1, link.getLastCommand()));
     }
   }
 

@@ -9,6 +9,7 @@ import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
@@ -120,7 +121,7 @@ public final class KeyMover {
     if (!canApply(source, command)) {
       return;
     }
-    term.appendCommand(new Command.Receive(source, command));
+    term.appendCommand(new Command.Receive(source, EncodedCommand.encode(command)));
     if (command instanceof LinkCommand.Adopt adopt) {
       listener.onOwnerChanged(adopt.key(), adopt.position());
     } else if (command instanceof LinkCommand.Refresh refresh) {

@@ -2,7 +2,7 @@ package lockstep.shard.leader.transaction.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that this leader coordinates, from its first proposal until it ends. */
 final class Attempt extends Ticket {
+  static final Part[] NO_PARTS = {};
+  private static final RemoteObjects.Entry[] NO_OBJECTS = {};
+
   /** The state of the attempt on one participant. */
   static final class Part {
     final int shard;
     Footprint footprint = Footprint.EMPTY;
 
     /** One per key of {@link #footprint}. */
-    final List<RemoteObjects.Entry> objects = new ArrayList<>(2);
+    RemoteObjects.Entry[] objects = NO_OBJECTS;
 
     /** The last proposal to this participant. */
     int step;
@@ -43,8 +46,8 @@ final class Attempt extends Ticket {
 
     long countReservedBytes() {
       long byteCount = 0;
-      for (int index = 0; index < objects.size(); index++) {
-        byteCount += objects.get(index).reservedBytes;
+      for (RemoteObjects.Entry entry : objects) {
+        byteCount += entry.reservedBytes;
       }
       return byteCount;
     }
@@ -53,7 +56,7 @@ final class Attempt extends Ticket {
   /** The request, also if this shard is its origin. */
   final LinkMessage.Forward job;
 
-  final List<Part> parts = new ArrayList<>(2);
+  Part[] parts = NO_PARTS;
 
   /** Null if another shard has forwarded the request. */
   final @Nullable LocalRequest localRequest;
@@ -116,20 +119,16 @@ final class Attempt extends Ticket {
   }
 
   @Nullable Part findPart(int shard) {
-    for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).shard == shard) {
-        return parts.get(index);
+    for (Part part : parts) {
+      if (part.shard == shard) {
+        return part;
       }
     }
     return null;
   }
 
   List<Integer> listParticipants() {
-    List<Integer> shards = new ArrayList<>(parts.size());
-    for (int index = 0; index < parts.size(); index++) {
-      shards.add(parts.get(index).shard);
-    }
-    return shards;
+    return Arrays.stream(parts).map(part -> part.shard).toList();
   }
 
   /**
@@ -137,15 +136,15 @@ final class Attempt extends Ticket {
    */
   long findLowestPosition() {
     long position = getRank();
-    for (int index = 0; index < parts.size(); index++) {
-      position = Math.max(position, requireNonNull(parts.get(index).values).lowestPosition());
+    for (Part part : parts) {
+      position = Math.max(position, requireNonNull(part.values).lowestPosition());
     }
     return position;
   }
 
   boolean isGranted() {
-    for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).values == null) {
+    for (Part part : parts) {
+      if (part.values == null) {
         return false;
       }
     }
@@ -154,8 +153,8 @@ final class Attempt extends Ticket {
 
   long countReservedBytes() {
     long byteCount = 0;
-    for (int index = 0; index < parts.size(); index++) {
-      byteCount += parts.get(index).countReservedBytes();
+    for (Part part : parts) {
+      byteCount += part.countReservedBytes();
     }
     return byteCount;
   }
@@ -163,8 +162,8 @@ final class Attempt extends Ticket {
   /** Returns whether every participant has granted, but some have sent only sizes. */
   boolean needsReservation() {
     boolean hasSizes = false;
-    for (int index = 0; index < parts.size(); index++) {
-      Part part = parts.get(index);
+    for (Part part : parts) {
+
       if (part.values == null && part.objectSizes == null) {
         return false;
       }
@@ -176,11 +175,10 @@ final class Attempt extends Ticket {
   /** Returns the size of the objects that the participants have granted. */
   long countRemoteBytes() {
     long byteCount = 0;
-    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
-      List<RemoteObjects.Entry> objects = parts.get(partIndex).objects;
-      List<Integer> sizes = parts.get(partIndex).objectSizes;
-      for (int index = 0; index < objects.size(); index++) {
-        StoredObject object = objects.get(index).object;
+    for (Part part : parts) {
+      List<Integer> sizes = part.objectSizes;
+      for (int index = 0; index < part.objects.length; index++) {
+        StoredObject object = part.objects[index].object;
         byteCount += sizes != null ? sizes.get(index) : object == null ? 0 : object.countBytes();
       }
     }

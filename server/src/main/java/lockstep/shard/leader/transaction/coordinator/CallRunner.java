@@ -1,7 +1,5 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
@@ -20,9 +18,8 @@ import lockstep.shard.object.ObjectTable;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.PutKey;
 import lockstep.shard.ordering.RankClock;
-import lockstep.shard.state.Command;
 import lockstep.shard.transaction.ClaimTable;
-import lockstep.shard.transaction.Outcome;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Runs calls, and commits their outcomes. */
@@ -37,7 +34,7 @@ public final class CallRunner {
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
-  final Executions executions;
+  private final WireWriter decisionBuffer = new WireWriter();
 
   public CallRunner(
       Term term,
@@ -60,7 +57,6 @@ public final class CallRunner {
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
     this.withheldResults = withheldResults;
-    executions = new Executions(term.shard);
   }
 
   TransactionView createView(Attempt attempt) {
@@ -140,20 +136,13 @@ public final class CallRunner {
       return Footprint.EMPTY;
     }
     selector.countLocalRun(view.getUsedKeys(), completed.puts());
-    Outcome outcome = Outcomes.createOutcome(completed, view);
+    RunEffects effects = new RunEffects(completed, view, term.shard);
     if (completed.puts().isEmpty()) {
-      term.appendCommand(Outcomes.createCommit(sessionId, sequence, outcome));
+      term.appendCommand(effects.createCommit(sessionId, sequence));
       return null;
     }
     RequestId request = new RequestId(term.shard, sessionId, sequence);
-    executeTransaction(
-        new Command.Execute(
-            term.takeAttemptId(),
-            findPosition(0),
-            request,
-            executions.createExecution(outcome, view, List.of())),
-        completed,
-        view);
+    executeTransaction(term.takeAttemptId(), 0, request, effects, completed, view);
     return null;
   }
 
@@ -178,26 +167,29 @@ public final class CallRunner {
   }
 
   /**
-   * Returns the position of the transaction that executes next, given the bound of other shards.
+   * Commits {@code effects} of {@code completed}, a run on {@code view}, at the next position from
+   * {@code lowestPosition} on.
    */
-  long findPosition(long lowestPosition) {
-    return RankClock.roundUp(
-        Math.max(lowestPosition, claimTable.getHighestPosition() + 1), term.shard);
-  }
-
-  /** Appends {@code execute}, which describes {@code completed}, a run on {@code view}. */
   void executeTransaction(
-      Command.Execute execute, Evaluation.Completed completed, TransactionView view) {
-    term.appendCommand(execute);
+      long attemptId,
+      long lowestPosition,
+      RequestId request,
+      RunEffects effects,
+      Evaluation.Completed completed,
+      TransactionView view) {
+    long position =
+        RankClock.roundUp(
+            Math.max(lowestPosition, claimTable.getHighestPosition() + 1), term.shard);
+    term.appendCommand(effects.createExecute(attemptId, position, request, decisionBuffer));
     for (int index = 0; index < completed.writes().size(); index++) {
       Evaluation.Write write = completed.writes().get(index);
-      if (!term.ownsKey(write.name())) {
-        remoteObjects.recordWrite(
-            requireNonNull(view.findRemoteEntry(write.name())), write.object());
+      RemoteObjects.Entry entry = view.getRead(write.name()).entry;
+      if (entry != null) {
+        remoteObjects.recordWrite(entry, write.object());
       }
     }
     if (!completed.puts().isEmpty()) {
-      withheldResults.trackAttempt(execute.attemptId());
+      withheldResults.trackAttempt(attemptId);
     }
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,6 @@ import lockstep.shard.routing.KeyMatch;
 import lockstep.shard.routing.PredictionFilter;
 import lockstep.shard.routing.RouteBasis;
 import lockstep.shard.state.Command;
-import lockstep.shard.transaction.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Begins and ends the attempts that this shard coordinates, and runs their calls. */
@@ -249,7 +249,7 @@ public final class CoordinatorLeader {
       abortAttempt(attempt, null);
     } else {
       earlier.waitingSuccessor = attempt;
-      if (attempt.parts.isEmpty()) {
+      if (attempt.parts.length == 0) {
         // As a barrier it would keep the later calls from discovering their keys.
         scheduler.enqueueTicket(attempt, attempt.getRank(), /* isBarrier= */ false);
       }
@@ -257,7 +257,7 @@ public final class CoordinatorLeader {
   }
 
   private boolean tryDiscoverNames(Attempt attempt) {
-    if (!attempt.parts.isEmpty() || attempt.hasRunEarly || isSlow(attempt.job.call().bundleId())) {
+    if (attempt.parts.length > 0 || attempt.hasRunEarly || isSlow(attempt.job.call().bundleId())) {
       return false;
     }
     attempt.hasRunEarly = true;
@@ -296,8 +296,8 @@ public final class CoordinatorLeader {
 
   private void executeAttempt(
       Attempt attempt, Evaluation.Completed completed, TransactionView view) {
-    Outcome outcome = Outcomes.createOutcome(completed, view);
-    BundleId validatorBundle = outcome.validatorBundle();
+    RunEffects effects = new RunEffects(completed, view, term.shard);
+    BundleId validatorBundle = effects.getValidatorBundle();
     if (validatorBundle != null && attempt.bundle != null) {
       bundles.installBundle(validatorBundle, attempt.bundle);
     } else if (validatorBundle != null && !bundles.markUsed(validatorBundle)) {
@@ -308,11 +308,10 @@ public final class CoordinatorLeader {
     // The reply stops the request, which must find the attempt ended.
     attempt.hasEnded = true;
     runner.executeTransaction(
-        new Command.Execute(
-            attempt.getId(),
-            runner.findPosition(attempt.findLowestPosition()),
-            attempt.job.request(),
-            runner.executions.createExecution(outcome, view, attempt.parts)),
+        attempt.getId(),
+        attempt.findLowestPosition(),
+        attempt.job.request(),
+        effects,
         completed,
         view);
     sequencer.recordExecution(attempt);
@@ -447,7 +446,7 @@ public final class CoordinatorLeader {
   }
 
   private void appendAbort(Attempt attempt) {
-    if (!attempt.parts.isEmpty()) {
+    if (attempt.parts.length > 0) {
       term.appendCommand(new Command.Abort(attempt.getId(), attempt.listParticipants()));
     }
   }
@@ -498,8 +497,8 @@ public final class CoordinatorLeader {
     boolean canQueueOnStuckKey =
         attempt.job.canQueueOnStuckKey()
             && attempt.footprint.countNames() <= 1
-            && attempt.parts.isEmpty();
-    return attempt.parts.stream()
+            && attempt.parts.length == 0;
+    return Arrays.stream(attempt.parts)
             .anyMatch(part -> part.values == null && !term.context.isShardReachable(part.shard))
         || (!canQueueOnStuckKey && grantedKeys.hasStuckKey(attempt.localPart));
   }

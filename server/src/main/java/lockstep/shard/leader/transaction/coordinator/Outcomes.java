@@ -1,27 +1,20 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
-import lockstep.protocol.DeliveryId;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
-import lockstep.protocol.TimeToLive;
 import lockstep.shard.leader.term.Failures;
-import lockstep.shard.link.Effects;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.object.ValueDelta;
-import lockstep.shard.state.Command;
-import lockstep.shard.transaction.Outcome;
 import org.jspecify.annotations.Nullable;
 
-/** Turns what a call returned into the smallest form that followers can apply. */
+/** Checks what a call returned, and finds the smallest form of each write. */
 final class Outcomes {
   private Outcomes() {}
 
@@ -38,7 +31,7 @@ final class Outcomes {
       }
       totalBytes += object.countBytes();
       largestBytes = Math.max(largestBytes, object.value().length);
-      BundleId bundleId = findNewValidatorBundle(write, view);
+      BundleId bundleId = findNewValidatorBundle(object, view.getObject(write.name()));
       if (bundleId != null && !bundleId.equals(call.bundleId())) {
         return new Result.Failed(
             FailureKind.FUNCTION_REJECTED,
@@ -70,58 +63,7 @@ final class Outcomes {
     return null;
   }
 
-  static Outcome createOutcome(Evaluation.Completed completed, TransactionView view) {
-    List<ObjectWrite> writes = new ArrayList<>(completed.writes().size());
-    byte[] result = completed.result();
-    BundleId validatorBundle = null;
-    for (int index = 0; index < completed.writes().size(); index++) {
-      Evaluation.Write write = completed.writes().get(index);
-      StoredObject object = write.object();
-      StoredObject previous = view.getObject(write.name());
-      TimeToLive ttl = write.ttl();
-      if (ttl != null && isObjectUnchanged(write, previous)) {
-        writes.add(new ObjectWrite.SetTtl(write.name(), ttl));
-        continue;
-      }
-      ObjectWrite encoded = encodeWrite(write, write.isRecreated() ? null : previous);
-      // Followers have no base for the patch of another shard's object.
-      boolean isValueKnown = !(encoded instanceof ObjectWrite.Patch) || view.isLocal(write.name());
-      if (write.isRecreated()) {
-        // The deletion ends the object's watches.
-        writes.add(new ObjectWrite.Delete(write.name()));
-        writes.add(encoded);
-      } else if (isValueKnown && object != null && Arrays.equals(result, object.value())) {
-        result = null;
-        writes.add(0, encoded);
-      } else {
-        writes.add(encoded);
-      }
-      if (ttl != null) {
-        writes.add(new ObjectWrite.SetTtl(write.name(), ttl));
-      }
-      validatorBundle =
-          validatorBundle != null ? validatorBundle : findNewValidatorBundle(write, view);
-    }
-    return new Outcome(
-        new Effects(writes, findAcknowledgements(completed, view), findPuts(completed)),
-        result,
-        validatorBundle);
-  }
-
-  /** Returns the command for a transaction that ran without an attempt. */
-  static Command createCommit(long sessionId, long sequence, Outcome outcome) {
-    Effects effects = outcome.effects();
-    if (outcome.result() == null
-        && effects.writes().size() == 1
-        && effects.writes().get(0) instanceof ObjectWrite.SetValue write
-        && effects.acknowledgements().isEmpty()
-        && effects.puts().isEmpty()) {
-      return new Command.Swap(sessionId, sequence, write.name(), write.value());
-    }
-    return new Command.Commit(sessionId, sequence, outcome);
-  }
-
-  private static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) {
+  static ObjectWrite encodeWrite(Evaluation.Write write, @Nullable StoredObject previous) {
     StoredObject object = write.object();
     if (object == null) {
       return new ObjectWrite.Delete(write.name());
@@ -135,8 +77,7 @@ final class Outcomes {
         : new ObjectWrite.Patch(write.name(), delta);
   }
 
-  private static boolean isObjectUnchanged(
-      Evaluation.Write write, @Nullable StoredObject previous) {
+  static boolean isObjectUnchanged(Evaluation.Write write, @Nullable StoredObject previous) {
     StoredObject object = write.object();
     return !write.isValueChanged()
         && object != null
@@ -155,39 +96,12 @@ final class Outcomes {
     return object.validator() == null ? null : object.validator().payload();
   }
 
-  /** Returns the bundle of the written validator, unless the object already refers to it. */
-  private static @Nullable BundleId findNewValidatorBundle(
-      Evaluation.Write write, TransactionView view) {
-    BundleId id = write.object() == null ? null : write.object().findValidatorBundle();
-    StoredObject previous = id == null ? null : view.getObject(write.name());
-    return previous != null && Objects.equals(id, previous.findValidatorBundle()) ? null : id;
-  }
-
-  private static List<DeliveryId> findAcknowledgements(
-      Evaluation.Completed completed, TransactionView view) {
-    if (completed.acknowledgedDeliveries().isEmpty()) {
-      return List.of();
-    }
-    List<DeliveryId> deliveries = new ArrayList<>(completed.acknowledgedDeliveries().size());
-    for (int index : completed.acknowledgedDeliveries()) {
-      if (view.isDeliveryRevoked(index)) {
-        throw new IllegalStateException(
-            "the evaluator acknowledged revoked delivery " + view.getDeliveries().get(index));
-      }
-      deliveries.add(view.getDeliveries().get(index));
-    }
-    return deliveries;
-  }
-
-  private static List<Effects.Put> findPuts(Evaluation.Completed completed) {
-    if (completed.puts().isEmpty()) {
-      return List.of();
-    }
-    List<Effects.Put> puts = new ArrayList<>(completed.puts().size());
-    for (int index = 0; index < completed.puts().size(); index++) {
-      Evaluation.Put put = completed.puts().get(index);
-      puts.add(new Effects.Put(put.channel(), put.value()));
-    }
-    return puts;
+  /** Returns the bundle of the validator of {@code object}, unless {@code previous} has it too. */
+  static @Nullable BundleId findNewValidatorBundle(
+      @Nullable StoredObject object, @Nullable StoredObject previous) {
+    BundleId id = object == null ? null : object.findValidatorBundle();
+    return id == null || (previous != null && id.equals(previous.findValidatorBundle()))
+        ? null
+        : id;
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.shard.leader.transaction.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -97,11 +98,9 @@ public final class Sequencer implements Retransmitter.Sender {
 
   /** Records that the remote keys of {@code attempt} stay granted until its decisions arrive. */
   void recordExecution(Attempt attempt) {
-    for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
-      Attempt.Part part = attempt.parts.get(partIndex);
+    for (Attempt.Part part : attempt.parts) {
       long commandCount = transport.getSentCount(part.shard);
-      for (int index = 0; index < part.objects.size(); index++) {
-        RemoteObjects.Entry entry = part.objects.get(index);
+      for (RemoteObjects.Entry entry : part.objects) {
         entry.recordReport(entry.object, commandCount);
       }
     }
@@ -116,12 +115,11 @@ public final class Sequencer implements Retransmitter.Sender {
     scheduler.detachTicket(attempt);
     advanceSuccessor(attempt);
 
-    for (int partIndex = 0; partIndex < attempt.parts.size(); partIndex++) {
-      Attempt.Part part = attempt.parts.get(partIndex);
+    for (Attempt.Part part : attempt.parts) {
       discardGrant(part);
       attemptCountsByShard[part.shard]--;
-      for (int index = 0; index < part.objects.size(); index++) {
-        remoteObjects.releaseEntry(part.objects.get(index));
+      for (RemoteObjects.Entry entry : part.objects) {
+        remoteObjects.releaseEntry(entry);
       }
     }
   }
@@ -142,7 +140,8 @@ public final class Sequencer implements Retransmitter.Sender {
     Attempt.Part part = attempt.findPart(shard);
     if (part == null) {
       part = new Attempt.Part(shard);
-      attempt.parts.add(part);
+      attempt.parts = Arrays.copyOf(attempt.parts, attempt.parts.length + 1);
+      attempt.parts[attempt.parts.length - 1] = part;
       attemptCountsByShard[shard]++;
     }
     return part;
@@ -165,8 +164,12 @@ public final class Sequencer implements Retransmitter.Sender {
       discardGrant(part);
       part.footprint = part.footprint.merge(names);
       List<ObjectName> keys = names.keys();
+      int offset = part.objects.length;
+      if (!keys.isEmpty()) {
+        part.objects = Arrays.copyOf(part.objects, offset + keys.size());
+      }
       for (int index = 0; index < keys.size(); index++) {
-        part.objects.add(remoteObjects.acquireEntry(owner, keys.get(index)));
+        part.objects[offset + index] = remoteObjects.acquireEntry(owner, keys.get(index));
       }
     }
     scheduler.attachTicket(
@@ -191,10 +194,10 @@ public final class Sequencer implements Retransmitter.Sender {
     long lowest = Math.max(attempt.getRank(), scheduler.findLowestRank(attempt));
     long rank = scheduler.joinBatch(attempt, Math.max(bound, lowest), rankFactory);
     Invariants.checkOrder("an attempt's rank", attempt.getRank(), "its next rank", rank);
-    scheduler.enqueueTicket(attempt, rank, attempt.parts.isEmpty());
+    scheduler.enqueueTicket(attempt, rank, attempt.parts.length == 0);
     advanceSuccessor(attempt);
-    for (int index = 0; index < attempt.parts.size(); index++) {
-      discardGrant(attempt.parts.get(index));
+    for (Attempt.Part part : attempt.parts) {
+      discardGrant(part);
     }
     sendProposals(attempt);
   }
@@ -212,8 +215,8 @@ public final class Sequencer implements Retransmitter.Sender {
   }
 
   private static void countGrant(Attempt.Part part, int change) {
-    for (int index = 0; index < part.objects.size(); index++) {
-      part.objects.get(index).grantCount += change;
+    for (RemoteObjects.Entry entry : part.objects) {
+      entry.grantCount += change;
     }
   }
 
@@ -222,8 +225,7 @@ public final class Sequencer implements Retransmitter.Sender {
     attempt.step++;
     attempt.proposalNanos = term.context.nanoTime();
 
-    for (int index = 0; index < attempt.parts.size(); index++) {
-      Attempt.Part part = attempt.parts.get(index);
+    for (Attempt.Part part : attempt.parts) {
       if (part.values == null) {
         part.step = attempt.step;
         sendProposal(attempt, part);
@@ -244,11 +246,13 @@ public final class Sequencer implements Retransmitter.Sender {
   private void requestValues(Attempt attempt, Attempt.Part part) {
     boolean canOmit =
         part.omissionStep != part.step
-            && part.objects.stream().anyMatch(entry -> entry.isRequested);
+            && Arrays.stream(part.objects).anyMatch(entry -> entry.isRequested);
     if (canOmit) {
       part.omissionStep = part.step;
     } else {
-      part.objects.forEach(entry -> entry.isRequested = entry.reservedBytes > 0);
+      for (RemoteObjects.Entry entry : part.objects) {
+        entry.isRequested = entry.reservedBytes > 0;
+      }
     }
     sendProposal(attempt, part, canOmit);
   }
@@ -269,8 +273,8 @@ public final class Sequencer implements Retransmitter.Sender {
                 request.origin() == part.shard ? request : null),
             attempt.job.turnChannels(),
             attempt.basis,
-            UNRESERVED_BYTES_PER_ATTEMPT / attempt.parts.size()
-                + UNRESERVED_BYTES_PER_KEY * part.objects.size()
+            UNRESERVED_BYTES_PER_ATTEMPT / attempt.parts.length
+                + UNRESERVED_BYTES_PER_KEY * part.objects.length
                 + part.countReservedBytes(),
             canOmit));
   }
@@ -286,14 +290,14 @@ public final class Sequencer implements Retransmitter.Sender {
       Attempt attempt, Attempt.Part part, LinkMessage.GrantedValues values, long receivedCount) {
     List<LinkMessage.KeyState> keys = values.objects();
     for (int index = 0; index < keys.size(); index++) {
-      if (keys.get(index).isOmitted() && !part.objects.get(index).isKnown(receivedCount)) {
+      if (keys.get(index).isOmitted() && !part.objects[index].isKnown(receivedCount)) {
         requestValues(attempt, part);
         return;
       }
     }
     for (int index = 0; index < keys.size(); index++) {
       if (!keys.get(index).isOmitted()) {
-        part.objects.get(index).recordReport(keys.get(index).object(), receivedCount);
+        part.objects[index].recordReport(keys.get(index).object(), receivedCount);
       }
     }
     part.values = values;
@@ -313,7 +317,7 @@ public final class Sequencer implements Retransmitter.Sender {
       List<Integer> sizes = part.objectSizes;
       if (sizes != null) {
         for (int index = 0; index < sizes.size(); index++) {
-          remoteObjects.reserveBytes(part.objects.get(index), sizes.get(index));
+          remoteObjects.reserveBytes(part.objects[index], sizes.get(index));
         }
         part.objectSizes = null;
         requestValues(attempt, part);
@@ -348,7 +352,7 @@ public final class Sequencer implements Retransmitter.Sender {
   void measureLongestWait() {
     waitNanos = 0;
     for (Attempt attempt : attempts.copyEntries()) {
-      if (!attempt.parts.isEmpty()) {
+      if (attempt.parts.length > 0) {
         waitNanos = Math.max(waitNanos, term.context.nanoTime() - attempt.proposalNanos);
       }
     }

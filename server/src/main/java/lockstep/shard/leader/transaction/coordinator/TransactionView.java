@@ -1,7 +1,5 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +17,7 @@ import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
+import lockstep.shard.collection.SmallLists;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.object.ObjectTable;
@@ -31,6 +30,29 @@ final class TransactionView implements TransactionInput {
   /** Up to this many keys, a list is searched instead of a hash table. */
   private static final int MAX_SCANNED_KEYS = 16;
 
+  /** A key that the run has read. */
+  static final class KeyRead {
+    final ObjectName name;
+    final @Nullable StoredObject object;
+
+    /** Null if this shard owns the key. */
+    final RemoteObjects.@Nullable Entry entry;
+
+    private final @Nullable KeyRead previous;
+
+    private KeyRead(
+        ObjectName name,
+        @Nullable StoredObject object,
+        RemoteObjects.@Nullable Entry entry,
+        @Nullable KeyRead previous) {
+      this.name = name;
+      this.object = object;
+      this.entry = entry;
+      this.previous = previous;
+    }
+  }
+
+  final Attempt.Part[] parts;
   private final Term term;
   private final ObjectTable objectTable;
   private final ChannelTable channelTable;
@@ -41,8 +63,8 @@ final class TransactionView implements TransactionInput {
   private final List<DeliveryId> acquiredDeliveries;
 
   private final @Nullable Attempt attempt;
-  private final List<Attempt.Part> parts;
-  private final List<ObjectName> usedKeys = new ArrayList<>();
+
+  private List<ObjectName> usedKeys = List.of();
 
   private List<ObjectName> usedChannels = List.of();
 
@@ -56,8 +78,16 @@ final class TransactionView implements TransactionInput {
   private @Nullable Map<ObjectName, RemoteObjects.Entry> entriesByKey;
 
   private boolean hasUsedMissingDelivery;
-  private @Nullable ObjectName lastName;
-  private @Nullable StoredObject lastObject;
+  private @Nullable KeyRead lastRead;
+
+  /** Only for a run that has read many keys. */
+  private @Nullable Map<ObjectName, KeyRead> readsByKey;
+
+  /** The last key that was found to be available, and its entry if another shard owns it. */
+  private @Nullable ObjectName availableName;
+
+  private RemoteObjects.@Nullable Entry availableEntry;
+
   private List<UnadmittedPuts> unadmittedPuts;
   private long timeoutMillis = Long.MAX_VALUE;
 
@@ -78,10 +108,14 @@ final class TransactionView implements TransactionInput {
     this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
     unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
-    parts = attempt == null ? List.of() : attempt.parts;
+    parts = attempt == null ? Attempt.NO_PARTS : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
       Map<ObjectName, RemoteObjects.Entry> entries = new HashMap<>();
-      parts.forEach(part -> part.objects.forEach(entry -> entries.put(entry.name, entry)));
+      for (Attempt.Part part : parts) {
+        for (RemoteObjects.Entry entry : part.objects) {
+          entries.put(entry.name, entry);
+        }
+      }
       entriesByKey = entries;
     }
   }
@@ -102,9 +136,16 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public boolean isAvailable(ObjectName name) {
-    boolean isAvailable =
-        term.ownsKey(name) ? scheduler.isAvailable(name, attempt) : findRemoteEntry(name) != null;
-    if (!isAvailable && attempt != null && neededNames == null) {
+    if (name.equals(availableName)) {
+      return true;
+    }
+    boolean isLocal = term.ownsKey(name);
+    RemoteObjects.Entry entry = isLocal ? null : findRemoteEntry(name);
+    boolean isAvailable = isLocal ? scheduler.isAvailable(name, attempt) : entry != null;
+    if (isAvailable) {
+      availableName = name;
+      availableEntry = entry;
+    } else if (attempt != null && neededNames == null) {
       neededNames = listUsedNames().merge(new Footprint(List.of(name), List.of(), List.of()));
     }
     return isAvailable;
@@ -112,8 +153,7 @@ final class TransactionView implements TransactionInput {
 
   /** Returns the available keys that the run of an attempt used, and all its channels. */
   Footprint listUsedNames() {
-    return new Footprint(
-        usedKeys.stream().distinct().toList(), List.of(), List.copyOf(usedChannels));
+    return new Footprint(List.copyOf(usedKeys), List.of(), List.copyOf(usedChannels));
   }
 
   /** Returns whether the run of an attempt used all keys and channels of {@code footprint}. */
@@ -127,15 +167,14 @@ final class TransactionView implements TransactionInput {
     return neededNames != null ? neededNames : listUsedNames();
   }
 
-  RemoteObjects.@Nullable Entry findRemoteEntry(ObjectName name) {
+  private RemoteObjects.@Nullable Entry findRemoteEntry(ObjectName name) {
     if (entriesByKey != null) {
       return entriesByKey.get(name);
     }
-    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
-      List<RemoteObjects.Entry> entries = parts.get(partIndex).objects;
-      for (int index = 0; index < entries.size(); index++) {
-        if (entries.get(index).name.equals(name)) {
-          return entries.get(index);
+    for (Attempt.Part part : parts) {
+      for (RemoteObjects.Entry entry : part.objects) {
+        if (entry.name.equals(name)) {
+          return entry;
         }
       }
     }
@@ -144,22 +183,45 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public @Nullable StoredObject getObject(ObjectName name) {
-    if (name.equals(lastName)) {
-      return lastObject;
+    return getRead(name).object;
+  }
+
+  /** Reads the available key {@code name}, at most once per run. */
+  KeyRead getRead(ObjectName name) {
+    KeyRead read = findRead(name);
+    if (read != null) {
+      return read;
     } else if (!isAvailable(name)) {
       throw new IllegalStateException(
           "the evaluator used key " + name + ", which is not available");
     }
-    lastObject =
-        term.ownsKey(name)
-            ? objectTable.findObject(name)
-            : requireNonNull(findRemoteEntry(name)).object;
-    lastName = name;
-    usedKeys.add(name);
-    return lastObject;
+    StoredObject object =
+        availableEntry == null ? objectTable.findObject(name) : availableEntry.object;
+    lastRead = new KeyRead(name, object, availableEntry, lastRead);
+    usedKeys = SmallLists.append(usedKeys, name);
+    if (readsByKey != null) {
+      readsByKey.put(name, lastRead);
+    } else if (usedKeys.size() > MAX_SCANNED_KEYS) {
+      readsByKey = new HashMap<>();
+      for (read = lastRead; read != null; read = read.previous) {
+        readsByKey.put(read.name, read);
+      }
+    }
+    return lastRead;
   }
 
-  /** Returns the keys that were read, possibly with repetitions. */
+  private @Nullable KeyRead findRead(ObjectName name) {
+    if (readsByKey != null) {
+      return readsByKey.get(name);
+    }
+    KeyRead read = lastRead;
+    while (read != null && !read.name.equals(name)) {
+      read = read.previous;
+    }
+    return read;
+  }
+
+  /** Returns the keys that were read. */
   List<ObjectName> getUsedKeys() {
     return usedKeys;
   }
@@ -275,15 +337,12 @@ final class TransactionView implements TransactionInput {
 
   /** Returns the shard from which the run has read the available key {@code name}. */
   int getOwner(ObjectName name) {
-    return term.ownsKey(name) ? term.shard : requireNonNull(findRemoteEntry(name)).owner;
+    RemoteObjects.Entry entry = getRead(name).entry;
+    return entry == null ? term.shard : entry.owner;
   }
 
   int getChannelOwner(ObjectName channel) {
     return term.shardMap.getOwner(channel);
-  }
-
-  boolean isLocal(ObjectName name) {
-    return term.ownsKey(name);
   }
 
   boolean hasLocalTtl(ObjectName name) {

@@ -19,6 +19,7 @@ import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.transaction.coordinator.Sequencer;
 import lockstep.shard.leader.transaction.origin.OriginLeader;
+import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
@@ -31,6 +32,7 @@ import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
 import lockstep.shard.transaction.HeldPuts;
 import lockstep.shard.transaction.Participant;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,9 @@ public final class ParticipantLeader implements Retransmitter.Sender {
 
   /** An attempt of another shard. It has a {@link Claim} in the state while it holds its keys. */
   private final class RemoteAttempt extends Ticket {
+    /** That of {@link #proposal}, which is rarely in the CPU cache when the decision arrives. */
+    @Nullable RequestId request;
+
     Proposal proposal;
     List<ObjectName> turnChannels = List.of();
 
@@ -57,6 +62,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     RemoteAttempt(int coordinator, Proposal proposal) {
       super(coordinator, proposal.attemptId());
       this.proposal = proposal;
+      request = proposal.request();
     }
 
     @Override
@@ -180,6 +186,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
           attempt.proposal.footprint().findAddition(footprint.keys(), footprint.putChannels());
       selector.countAttempt(addition, message.basis(), source);
       attempt.proposal = proposal;
+      attempt.request = proposal.request();
       queueAttempt(attempt, proposal.rank() == attempt.getRank() && !addition.isEmpty());
     } else if (attempt.isHolding()) {
       sendGrant(attempt, message.canOmit());
@@ -248,7 +255,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
   }
 
   private boolean isRequestBound(RemoteAttempt attempt) {
-    RequestId request = attempt.proposal.request();
+    RequestId request = attempt.request;
     return request == null || origin.bindRequest(request, attempt.coordinator, attempt.getId());
   }
 
@@ -286,7 +293,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     scheduler.detachTicket(attempt);
     attempts.removeEntry(attempt.coordinator, attempt.getId());
     channelChanges.resumeChanges();
-    RequestId request = attempt.proposal.request();
+    RequestId request = attempt.request;
     if (request != null) {
       origin.handleAttemptEnded(request, attempt.coordinator, attempt.getId(), attempt.isInherited);
     }
@@ -296,18 +303,18 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     if (!transport.acceptSequence(source, deliver.sequence())) {
       return;
     } else if (deliver.command() instanceof LinkCommand.Decision decision) {
-      handleDecision(source, decision);
+      handleDecision(source, decision, deliver.encoded());
     } else if (deliver.command() instanceof LinkCommand.Move move) {
       mover.handleCommand(source, move);
     } else {
-      handleRecoveryCommand(source, deliver.command());
+      handleRecoveryCommand(source, deliver.encoded());
     }
     if (transport.isAcknowledgementDue(source)) {
       transport.sendAcknowledgement(source);
     }
   }
 
-  private void handleDecision(int source, LinkCommand.Decision decision) {
+  private void handleDecision(int source, LinkCommand.Decision decision, EncodedCommand encoded) {
     if (!participantState.canApply(source, decision.apply())) {
       reportBlockedLink(source, decision);
       return;
@@ -315,9 +322,12 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       blockedLinkKeys.remove(source);
     }
     RemoteAttempt attempt = attempts.findEntry(source, decision.attemptId());
+    LinkCommand.Bundle bundle = decision.apply().bundle();
+    boolean isBundleKnown = bundle != null && bundles.isInstalled(bundle.id());
     gateway.appendCompletion(
-        new Command.Receive(source, removeInstalledBundle(decision)),
-        attempt == null ? null : attempt.proposal.request());
+        new Command.Receive(
+            source, isBundleKnown ? EncodedCommand.encode(removeBundle(decision)) : encoded),
+        attempt == null ? null : attempt.request);
     if (attempt == null) {
       return;
     } else if (attempt.isHolding()) {
@@ -346,20 +356,17 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     }
   }
 
-  private LinkCommand removeInstalledBundle(LinkCommand.Decision decision) {
-    LinkCommand.Bundle bundle = decision.apply().bundle();
-    if (bundle == null || !bundles.isInstalled(bundle.id())) {
-      return decision;
-    }
+  private static LinkCommand removeBundle(LinkCommand.Decision decision) {
     LinkCommand.Apply apply =
-        new LinkCommand.Apply(decision.attemptId(), decision.apply().encodedEffects(), null);
+        new LinkCommand.Apply(decision.attemptId(), decision.apply().effects(), null);
     return decision instanceof LinkCommand.Complete complete
         ? new LinkCommand.Complete(apply, complete.position(), complete.result())
         : new LinkCommand.Commit(apply, decision.position());
   }
 
   /** Applies a command of a forced recovery, which may end claims. */
-  private void handleRecoveryCommand(int source, LinkCommand command) {
+  private void handleRecoveryCommand(int source, EncodedCommand encoded) {
+    LinkCommand command = encoded.decode();
     List<RemoteAttempt> affected =
         command instanceof LinkCommand.DropAttempts
             ? copyAttempts(source)
@@ -371,7 +378,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
         term.rejectRequest(request, new Result.OutcomeLost());
       }
     }
-    term.appendCommand(new Command.Receive(source, command));
+    term.appendCommand(new Command.Receive(source, encoded));
     blockedLinkKeys.remove(source);
     for (RemoteAttempt attempt : affected) {
       if (claimTable.findClaim(source, attempt.getId()) == null) {
