@@ -21,8 +21,21 @@ public sealed interface LinkCommand {
   /** Returns the coordinator's id for the attempt, which it never reuses. */
   long attemptId();
 
+  /**
+   * Returns this command if it is a {@link Decision}. Before JDK 23, tests of one class against two
+   * interfaces are slow, and contend between threads (JDK-8180450).
+   */
+  default @Nullable Decision asDecision() {
+    return null;
+  }
+
   /** The end of an attempt. */
   sealed interface Decision extends LinkCommand {
+    @Override
+    default Decision asDecision() {
+      return this;
+    }
+
     Apply apply();
 
     /** Returns the position of the transaction, or 0 if this decision carries none. */

@@ -46,10 +46,12 @@ final class CommandReader {
     } else if (command instanceof Command.Commit commit) {
       addWrittenNames(commit.outcome().effects());
     } else if (command instanceof Command.Execute execute) {
-      addWrittenNames(execute.execution().findEffects(state.shard));
-    } else if (command instanceof Command.Receive receive
-        && receive.command() instanceof LinkCommand.Decision decision) {
-      addWrittenNames(decision.apply().effects());
+      addWrittenNames(execute.execution().localEffects());
+    } else if (command instanceof Command.Receive receive) {
+      LinkCommand.Decision decision = receive.command().asDecision();
+      if (decision != null) {
+        addWrittenNames(decision.apply().effects());
+      }
     }
   }
 

@@ -329,14 +329,15 @@ public sealed interface Command {
     public void applyTo(ShardState state) {
       LinkCommand command = command();
       state.links.getLink(source).countReceivedCommand();
-      if (command instanceof LinkCommand.Recovery recovery) {
+      LinkCommand.Decision decision = command.asDecision();
+      if (decision != null) {
+        state.participant.applyDecision(source, decision);
+      } else if (command instanceof LinkCommand.Recovery recovery) {
         StateRecovery.applyCommand(state, source, recovery);
       } else if (command instanceof LinkCommand.ToHome toHome) {
         state.movedKeys.applyCommand(source, toHome);
-      } else if (command instanceof LinkCommand.ToPool toPool) {
-        state.adoptedKeys.applyCommand(source, toPool);
       } else {
-        state.participant.applyDecision(source, (LinkCommand.Decision) command);
+        state.adoptedKeys.applyCommand(source, (LinkCommand.ToPool) command);
       }
     }
   }

@@ -272,6 +272,8 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
       return Epochs.getEpoch(deliver.sequence()) != link.getEpoch();
     } else if (message instanceof LinkMessage.Propose propose) {
       return propose.epoch() != link.getEpoch();
+    } else if (message instanceof LinkMessage.Granted granted) {
+      return Epochs.getEpoch(granted.receivedCount()) != link.getEpoch();
     } else if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
       return Epochs.getEpoch(acknowledgement.receivedCount()) != link.getEpoch();
     }

@@ -302,7 +302,9 @@ public final class ParticipantLeader implements Retransmitter.Sender {
   public void handleDeliver(int source, LinkMessage.Deliver deliver) {
     if (!transport.acceptSequence(source, deliver.sequence())) {
       return;
-    } else if (deliver.command() instanceof LinkCommand.Decision decision) {
+    }
+    LinkCommand.Decision decision = deliver.command().asDecision();
+    if (decision != null) {
       handleDecision(source, decision, deliver.encoded());
     } else if (deliver.command() instanceof LinkCommand.Move move) {
       mover.handleCommand(source, move);
