@@ -55,6 +55,11 @@ final class FaultOptions {
       description = "Kill the majority of as few shards as possible. Dispatch only.")
   @Nullable Double majorityLossTime;
 
+  @Option(
+      names = "--lose-pool",
+      description = "Make --lose-majority-at include the pool that has the most moved keys.")
+  boolean losesPool;
+
   @Option(names = "--kill-worker-at", paramLabel = "T", split = ",", description = "Dispatch only.")
   List<Double> workerKillTimes = new ArrayList<>();
 
@@ -126,7 +131,8 @@ final class FaultOptions {
                 && majorityLossTime + recoverAfterS + 1 <= run.durationS),
         "--lose-majority-at needs dispatch, at least 4 --nodes, and a --recover-after-s that ends"
             + " at least 1 s before --duration-s");
-    int workerFaultCount = workerKillTimes.size() + workerFreezeTimes.size();
+    requireOption(!losesPool || majorityLossTime != null, "--lose-pool needs --lose-majority-at");
+ int workerFaultCount = workerKillTimes.size() + workerFreezeTimes.size();
     requireOption(
         workerFaultCount == 0 || workerFaultCount < workerProcessCount,
         "each worker fault needs its own dispatch worker process, and one more must remain");

@@ -11,8 +11,9 @@ import lockstep.admin.client.ClusterStatus.Shard;
 
 /** Servers whose loss leaves the shards {@code shardIds} without a majority. */
 record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
-  /** Returns the loss that affects the fewest shards, and none of {@code sparedShardIds}. */
-  static Optional<MajorityLoss> findSmallest(List<Shard> shards, Set<Integer> sparedShardIds) {
+  /** Returns the loss that affects the fewest shards, none of {@code sparedShardIds}, and all of {@code requiredShardIds}. */
+  static Optional<MajorityLoss> findSmallest(
+      List<Shard> shards, Set<Integer> sparedShardIds, Set<Integer> requiredShardIds) {
     List<MajorityLoss> candidates = new ArrayList<>();
     for (Shard shard : shards) {
       List<Integer> replicas = new ArrayList<>(shard.replicas());
@@ -25,7 +26,8 @@ record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
     }
     return candidates.stream()
         .filter(loss -> Collections.disjoint(loss.shardIds, sparedShardIds))
-        .min(Comparator.comparingInt(loss -> loss.shardIds.size()));
+        .filter(loss -> loss.shardIds.containsAll(requiredShardIds))
+.min(Comparator.comparingInt(loss -> loss.shardIds.size()));
   }
 
   private static int countFatalLosses(Shard shard) {

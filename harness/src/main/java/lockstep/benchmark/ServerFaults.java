@@ -1,5 +1,12 @@
 package lockstep.benchmark;
 
+import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.admin.client.ShardAdmin;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.Collection;
+import java.util.HashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -129,14 +136,43 @@ final class ServerFaults implements AutoCloseable {
         });
   }
 
+  /** Returns the pool of each key that has moved. */
+  private Map<String, Integer> readMovedKeys() throws IOException {
+    ShardAdmin.Reports reports =
+        new ShardAdmin(cluster.getAdmin())
+            .inspectAllShards(new ShardQuery.ListObjects(new byte[0], 1));
+    reports.requireComplete();
+    Map<String, Integer> poolsByKey = new HashMap<>();
+    for (int shard = 0; shard < reports.reports().size(); shard++) {
+      for (ShardReport.MovedKey key :
+          ((ShardReport.ObjectList) reports.reports().get(shard)).movedKeys()) {
+        if (!key.isCopy()) {
+          poolsByKey.put(key.name().toString(), shard);
+        }
+      }
+    }
+    return poolsByKey;
+  }
+
+  private static int findLargestPool(Map<String, Integer> poolsByKey) throws IOException {
+    Collection<Integer> pools = poolsByKey.values();
+    return pools.stream()
+        .distinct()
+        .max(Comparator.comparingInt(pool -> Collections.frequency(pools, pool)))
+        .orElseThrow(() -> new IOException("--lose-pool found no moved key: raise --rate"));
+  }
+
   private void removeMajority() throws IOException {
     ClusterStatus status = cluster.getStatus();
     Set<Integer> sparedShardIds =
         Stream.of(workload.getBusiestObjectName(), workload.getCounterName())
             .map(name -> status.locateObject(name).id())
             .collect(Collectors.toSet());
+    Map<String, Integer> poolsByKey = readMovedKeys();
+    Set<Integer> requiredShardIds =
+        options.losesPool ? Set.of(findLargestPool(poolsByKey)) : Set.of();
     MajorityLoss loss =
-        MajorityLoss.findSmallest(status.shards(), sparedShardIds)
+        MajorityLoss.findSmallest(status.shards(), sparedShardIds, requiredShardIds)
             .orElseThrow(
                 () ->
                     new IOException(
@@ -150,12 +186,13 @@ final class ServerFaults implements AutoCloseable {
       cluster.kill(node);
     }
     figures.put("outage_shard_count", loss.shardIds().size());
+ figures.put("outage_moved_key_count", poolsByKey.values().stream().filter(loss.shardIds()::contains).count());
     double outageS = Objects.requireNonNull(options.recoverAfterS);
     workload.recordOutage(
         new Workload.Outage(
             startMicros,
             startMicros + RunClock.toMicros(outageS),
-            name -> loss.shardIds().contains(status.locateObject(name).id())));
+            name -> loss.shardIds().contains(poolsByKey.getOrDefault(name, status.locateObject(name).id()))));
     scheduleRecovery(
         "restarted servers " + loss.nodeIds(),
         () ->

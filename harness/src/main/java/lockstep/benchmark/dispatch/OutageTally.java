@@ -15,6 +15,7 @@ import lockstep.benchmark.workload.Workload;
 final class OutageTally {
   private final BitSet independentTasks = new BitSet();
   private final BitSet timelyTasks = new BitSet();
+ private int dependentCount;
 
   /** {@code needsLostShard} and {@code putTimes} take the id of a task. */
   OutageTally(
@@ -25,9 +26,9 @@ final class OutageTally {
     for (int id = 0; id < taskCount; id++) {
       long putMicros = putTimes.applyAsLong(id);
       if (putMicros >= outage.startMicros()
-          && putMicros < outage.endMicros()
-          && !needsLostShard.test(id)) {
-        independentTasks.set(id);
+          && putMicros < outage.endMicros()) {
+        independentTasks.set(id, !needsLostShard.test(id));
+        dependentCount += independentTasks.get(id) ? 0 : 1;
       }
     }
   }
@@ -43,7 +44,8 @@ final class OutageTally {
     Map<String, Number> figures = new LinkedHashMap<>();
     int taskCount = independentTasks.cardinality();
     figures.put("outage_independent_task_count", taskCount);
-    if (taskCount > 0) {
+    figures.put("outage_dependent_task_count", dependentCount);
+ if (taskCount > 0) {
       figures.put(
           "outage_timely_percent", Math.floor(1000.0 * timelyTasks.cardinality() / taskCount) / 10);
     }

@@ -67,7 +67,7 @@ public final class ContentionCommand implements Callable<Integer> {
   int maxInFlightCount = 1_000_000;
 
   @Option(names = "--shards", paramLabel = "N", description = "Number of shards.")
-  int shardCount = 64;
+  int shardCount = 16;
 
   @Option(names = "--clients", paramLabel = "N", description = "Number of clients.")
   int clientCount = 400;
