@@ -132,7 +132,7 @@ final class FaultOptions {
         "--lose-majority-at needs dispatch, at least 4 --nodes, and a --recover-after-s that ends"
             + " at least 1 s before --duration-s");
     requireOption(!losesPool || majorityLossTime != null, "--lose-pool needs --lose-majority-at");
- int workerFaultCount = workerKillTimes.size() + workerFreezeTimes.size();
+    int workerFaultCount = workerKillTimes.size() + workerFreezeTimes.size();
     requireOption(
         workerFaultCount == 0 || workerFaultCount < workerProcessCount,
         "each worker fault needs its own dispatch worker process, and one more must remain");

@@ -11,7 +11,10 @@ import lockstep.admin.client.ClusterStatus.Shard;
 
 /** Servers whose loss leaves the shards {@code shardIds} without a majority. */
 record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
-  /** Returns the loss that affects the fewest shards, none of {@code sparedShardIds}, and all of {@code requiredShardIds}. */
+  /**
+   * Returns the loss that affects the fewest shards, none of {@code sparedShardIds}, and all of
+   * {@code requiredShardIds}.
+   */
   static Optional<MajorityLoss> findSmallest(
       List<Shard> shards, Set<Integer> sparedShardIds, Set<Integer> requiredShardIds) {
     List<MajorityLoss> candidates = new ArrayList<>();
@@ -27,7 +30,7 @@ record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
     return candidates.stream()
         .filter(loss -> Collections.disjoint(loss.shardIds, sparedShardIds))
         .filter(loss -> loss.shardIds.containsAll(requiredShardIds))
-.min(Comparator.comparingInt(loss -> loss.shardIds.size()));
+        .min(Comparator.comparingInt(loss -> loss.shardIds.size()));
   }
 
   private static int countFatalLosses(Shard shard) {

@@ -1,14 +1,11 @@
 package lockstep.benchmark;
 
-import lockstep.shard.inspection.ShardReport;
-import lockstep.shard.inspection.ShardQuery;
-import lockstep.admin.client.ShardAdmin;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.HashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +14,15 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.admin.client.ShardAdmin;
 import lockstep.benchmark.FaultTimeline.Action;
 import lockstep.benchmark.measurement.RunClock;
 import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.workload.Workload;
 import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 
 /** The faults of the servers that the benchmark started. */
 final class ServerFaults implements AutoCloseable {
@@ -186,13 +186,17 @@ final class ServerFaults implements AutoCloseable {
       cluster.kill(node);
     }
     figures.put("outage_shard_count", loss.shardIds().size());
- figures.put("outage_moved_key_count", poolsByKey.values().stream().filter(loss.shardIds()::contains).count());
+    figures.put(
+        "outage_moved_key_count",
+        poolsByKey.values().stream().filter(loss.shardIds()::contains).count());
     double outageS = Objects.requireNonNull(options.recoverAfterS);
     workload.recordOutage(
         new Workload.Outage(
             startMicros,
             startMicros + RunClock.toMicros(outageS),
-            name -> loss.shardIds().contains(poolsByKey.getOrDefault(name, status.locateObject(name).id()))));
+            name ->
+                loss.shardIds()
+                    .contains(poolsByKey.getOrDefault(name, status.locateObject(name).id()))));
     scheduleRecovery(
         "restarted servers " + loss.nodeIds(),
         () ->

@@ -266,11 +266,11 @@ public final class SequencingChecker {
 
   /**
    * Checks a run in which nothing failed and no key was discovered, whatever its conflicts. Only a
-   * move excuses an abort.
+   * move excuses an abort, or one of the {@code rerouteCount} changes of coordinator.
    */
-  public void checkNoAborts(LongPredicate hasMetMovedKey) {
+  public void checkNoAborts(LongPredicate hasMetMovedKey, int rerouteCount) {
     long abortCount = abortedAttemptIds.stream().filter(id -> !hasMetMovedKey.test(id)).count();
-    require(abortCount == 0, "no aborts", "attempts were aborted", abortCount);
+    require(abortCount <= rerouteCount, "no aborts", "attempts were aborted", abortCount);
   }
 
   /**

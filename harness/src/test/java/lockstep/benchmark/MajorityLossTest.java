@@ -19,8 +19,10 @@ class MajorityLossTest {
   void lossAffectsFewestShardsAndNoSparedOne() {
     assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(0, 2), Set.of()))
         .contains(new MajorityLoss(List.of(1, 3), Set.of(1)));
-    assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(2), Set.of()).orElseThrow().shardIds()).hasSize(1);
+    assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(2), Set.of()).orElseThrow().shardIds())
+        .hasSize(1);
     assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(0, 1, 2), Set.of())).isEmpty();
- assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(), Set.of(2)).orElseThrow().shardIds()).contains(2);
+    assertThat(MajorityLoss.findSmallest(SHARDS, Set.of(), Set.of(2)).orElseThrow().shardIds())
+        .contains(2);
   }
 }

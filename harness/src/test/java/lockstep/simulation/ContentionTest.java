@@ -35,6 +35,12 @@ class ContentionTest {
   }
 
   @Test
+  void secondInWhichAllBusyKeysChangeTakesUnderTwentyCommits() {
+    assertThat(measureP99Millis("--commit-ms 15 --new-keys-at 2 --rates 3000,20000"))
+        .isLessThan(20 * 15);
+  }
+
+  @Test
   void backlogOfAStallDrainsWithinASecond() {
     assertThat(measureP99Millis("--stall-at 2 --rates 2000,2000,2000,2000")).isLessThan(50);
   }

@@ -240,7 +240,7 @@ public sealed interface LinkMessage {
   enum AbortReason {
     /** The call failed, or a shard, a key or a channel is not available now. */
     BLOCKED,
-    /** A discovered key is busy, and has another coordinator. */
+    /** A key is busy, and has another coordinator. */
     REROUTED,
     /** Unused names fill the footprint. The cause's {@code discovered} is its replacement. */
     TOO_MANY_NAMES,

@@ -14,6 +14,8 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.routing.BusyKey;
+import lockstep.shard.routing.KeyReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -214,6 +216,25 @@ class HotKeyTest {
     fixture.releaseMessages();
     assertThat(client.results.get(sequence)).isEqualTo(new Result.NotApplied());
     assertThat(fixture.readValue(hot)).isEmpty();
+  }
+
+  @Test
+  void attemptThatWaitsForANewlyBusyKeyMovesToItsOwnerOnce() {
+    fixture.holdMessages(envelope -> envelope.hasCommand(LinkCommand.Decision.class));
+    clients.get(2).append("a", partner, hot);
+    fixture.settle();
+    long sequence = client.append("b", cold, hot);
+    fixture.advanceTime(TICK);
+    assertThat(
+            findForwardTargets(
+                () -> {
+                  fixture.broadcastReport(
+                      new KeyReport(3, List.of(new BusyKey(hot, false, 3, false, 100, 0)), null));
+                  fixture.advanceTime(TICK.multipliedBy(4));
+                }))
+        .containsExactly(3);
+    fixture.releaseMessages();
+    assertThat(client.getReturned(sequence)).isEqualTo("ab");
   }
 
   @Test

@@ -15,7 +15,7 @@ import lockstep.benchmark.workload.Workload;
 final class OutageTally {
   private final BitSet independentTasks = new BitSet();
   private final BitSet timelyTasks = new BitSet();
- private int dependentCount;
+  private int dependentCount;
 
   /** {@code needsLostShard} and {@code putTimes} take the id of a task. */
   OutageTally(
@@ -25,8 +25,7 @@ final class OutageTally {
       IntPredicate needsLostShard) {
     for (int id = 0; id < taskCount; id++) {
       long putMicros = putTimes.applyAsLong(id);
-      if (putMicros >= outage.startMicros()
-          && putMicros < outage.endMicros()) {
+      if (putMicros >= outage.startMicros() && putMicros < outage.endMicros()) {
         independentTasks.set(id, !needsLostShard.test(id));
         dependentCount += independentTasks.get(id) ? 0 : 1;
       }
@@ -45,7 +44,7 @@ final class OutageTally {
     int taskCount = independentTasks.cardinality();
     figures.put("outage_independent_task_count", taskCount);
     figures.put("outage_dependent_task_count", dependentCount);
- if (taskCount > 0) {
+    if (taskCount > 0) {
       figures.put(
           "outage_timely_percent", Math.floor(1000.0 * timelyTasks.cardinality() / taskCount) / 10);
     }

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.checker.SequencingChecker;
+import lockstep.checker.ViolationException;
 import lockstep.client.core.ClientCore;
 import lockstep.environment.NodeOptions;
 import lockstep.protocol.ObjectName;
@@ -198,8 +199,11 @@ final class ContentionRun {
     }
   }
 
-  /** Checks the logs of a checked run. Only a change of leader or a move excuses an abort here. */
+  /** Checks the logs of a checked run. A change of leader excuses any abort. */
   void checkLogs() {
+    if (getPendingCount() > 0) {
+      throw new ViolationException("progress", getPendingCount() + " transactions have not ended");
+    }
     SequencingChecker checker =
         cluster.compareReplicas(
             cluster.waitForStatus(
@@ -211,7 +215,9 @@ final class ContentionRun {
                         && status.sumStatistic(ShardStatistics::outboxMessageCount) == 0));
     checker.checkCoordinators();
     if (cluster.getLeaderActivity().getTermCount() == initialTermCount) {
-      checker.checkNoAborts(cluster.getLeaderActivity()::hasMetMovedKey);
+      checker.checkNoAborts(
+          cluster.getLeaderActivity()::hasMetMovedKey,
+          cluster.getLeaderActivity().getRerouteCount());
     }
   }
 

@@ -21,6 +21,8 @@ class OutageTallyTest {
 
     assertThat(tally.getFigures())
         .containsOnly(
-            entry("outage_independent_task_count", 4), entry("outage_dependent_task_count", 1), entry("outage_timely_percent", 50.0));
+            entry("outage_independent_task_count", 4),
+            entry("outage_dependent_task_count", 1),
+            entry("outage_timely_percent", 50.0));
   }
 }

@@ -89,6 +89,9 @@ final class Attempt extends Ticket {
   /** Whether the call waits for a bundle, or for the share of the thread that slow calls have. */
   boolean isSuspended;
 
+  /** Whether a participant has queued the attempt instead of granting it at once. */
+  boolean hasWaited;
+
   boolean hasEnded;
   long proposalNanos;
 

@@ -119,11 +119,24 @@ public final class CoordinatorLeader {
 
   public void handleVote(int source, LinkMessage.Vote vote) {
     Attempt attempt = sequencer.findAttempt(vote.attemptId());
-    if (attempt != null) {
-      sequencer.handleVote(attempt, vote.rank());
-    } else {
+    if (attempt == null) {
       abortUnknownAttempt(source, vote.attemptId());
+    } else if (!tryReroute(attempt, attempt.footprint)) {
+      attempt.hasWaited = true;
+      sequencer.handleVote(attempt, vote.rank());
     }
+  }
+
+  /**
+   * Returns a transaction to its origin, once, if a busy key of {@code footprint} leads elsewhere.
+   */
+  private boolean tryReroute(Attempt attempt, Footprint footprint) {
+    KeyMatch match = attempt.job.isRetry() ? KeyMatch.NONE : selector.findMatch(footprint);
+    if (match.leadingKey() == null || selector.selectCoordinator(footprint, match) == term.shard) {
+      return false;
+    }
+    abortAttempt(attempt, AbortReason.REROUTED, null, null);
+    return true;
   }
 
   /** If the attempt has executed, its decision precedes this one on the link. */
@@ -371,15 +384,12 @@ public final class CoordinatorLeader {
   private void extendAttempt(Attempt attempt, Footprint addition) {
     RoutedFootprint routed = term.routeFootprint(addition);
     Footprint extended = attempt.footprint.merge(addition);
-    KeyMatch match = selector.findMatch(extended);
-    if (!attempt.job.isRetry()
-        && match.leadingKey() != null
-        && selector.selectCoordinator(extended, match) != term.shard) {
-      abortAttempt(attempt, AbortReason.REROUTED, null, null);
+    if (tryReroute(attempt, extended)) {
+      return;
     } else if (!isAvailable(routed)) {
       abortAttempt(attempt, null);
     } else {
-      attempt.basis = match.basis();
+      attempt.basis = selector.findMatch(extended).basis();
       selector.countAttempt(routed.findPart(term.shard), attempt.basis, term.shard);
       sequencer.extendAttempt(attempt, routed, ++attempt.discoveryCount > MAX_REQUEUED_DISCOVERIES);
     }
@@ -480,6 +490,10 @@ public final class CoordinatorLeader {
       slowCallCounts.clear();
     }
     sequencer.measureLongestWait();
+    // A key that has just become busy would pass through the coordinators of all its waiters.
+    for (Attempt attempt : sequencer.copyWaitingAttempts()) {
+      var unused = tryReroute(attempt, attempt.footprint);
+    }
     if (sequencer.hasAttempts() && term.hasOutage()) {
       for (Attempt attempt : sequencer.copyAttempts()) {
         if (isStalled(attempt)) {

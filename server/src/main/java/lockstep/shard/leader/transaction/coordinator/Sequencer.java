@@ -76,6 +76,16 @@ public final class Sequencer implements Retransmitter.Sender {
     return copy;
   }
 
+  /**
+   * Returns the attempts that still lack a grant after a vote, in the order in which they began.
+   */
+  List<Attempt> copyWaitingAttempts() {
+    List<Attempt> copy = attempts.copyEntries();
+    copy.removeIf(attempt -> !attempt.hasWaited || attempt.isGranted());
+    copy.sort(ID_ORDER);
+    return copy;
+  }
+
   /** Returns whether a new attempt may involve {@code shard}. */
   boolean canInvolve(int shard) {
     return shard == term.shard
