@@ -174,6 +174,14 @@ public sealed interface LinkMessage {
   @Tag(100)
   record EndTurn(long transactionId, ObjectName channel) implements LinkMessage {}
 
+  /** Asks for {@link AcceptKey} before {@code key} moves. If it is lost, the key stays. */
+  @Tag(161)
+  record OfferKey(ObjectName key) implements LinkMessage {}
+
+  /** Shows that the sender had a majority after {@link OfferKey}. It promises nothing. */
+  @Tag(162)
+  record AcceptKey(ObjectName key) implements LinkMessage {}
+
   /** The refresh of {@code key} waits for a grant to unreachable {@code shard}. It is a hint. */
   @Tag(160)
   record RefreshStuck(ObjectName key, int shard) implements LinkMessage {}

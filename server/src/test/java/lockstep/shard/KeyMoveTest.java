@@ -125,6 +125,7 @@ class KeyMoveTest {
   void moveWaitsForAClaimAndCarriesItsWrite() {
     commitElsewhere("b", HOME);
     fixture.requestMove(key, POOL);
+    fixture.settle();
     long waiting = homeClient.append("c", key);
     fixture.settle();
     assertThat(countAdoptedKeys()).isZero();
@@ -141,6 +142,7 @@ class KeyMoveTest {
       String before = fixture.readValue(key);
       holdCommands(destination == POOL ? HOME : POOL, destination);
       fixture.requestMove(key, destination);
+      fixture.settle();
       long readId = homeClient.read(key);
       List<TestClient> writers = List.of(homeClient, poolClient, otherClient);
       writers.forEach(writer -> writer.append("x", key));
@@ -390,6 +392,22 @@ class KeyMoveTest {
     fixture.requestMove(key, POOL);
     fixture.settle();
     assertThat(countAdoptedKeys()).isZero();
+  }
+
+  @Test
+  void keyStaysWhileItsReceiverIsSilentButCountsAsReachable() {
+    for (int receiver : List.of(POOL, HOME)) {
+      TestClient ownerClient = receiver == POOL ? homeClient : poolClient;
+      fixture.holdMessages(envelope -> envelope.target() == receiver);
+      fixture.requestMove(key, receiver);
+      fixture.settle();
+      long sequence = ownerClient.append("b", key);
+      fixture.settle();
+      assertThat(ownerClient.getReturned(sequence)).endsWith("b");
+
+      fixture.releaseMessages();
+      assertThat(countAdoptedKeys()).isEqualTo(receiver == POOL ? 1 : 0);
+    }
   }
 
   @Test

@@ -59,7 +59,7 @@ class RecoveredMoveTest {
     for (Stage next : List.of(Stage.values()).subList(0, stage.ordinal() + 1)) {
       int receiver = next == Stage.RETURN_SENT || next == Stage.RETURN_APPLIED ? HOME : POOL;
       if (next.ordinal() % 2 == 0) {
-        fixture.holdMessages(envelope -> true);
+        fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Deliver);
         moveKey(receiver);
       } else {
         fixture.releaseMessages();

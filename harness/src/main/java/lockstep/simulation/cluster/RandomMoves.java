@@ -21,7 +21,6 @@ public final class RandomMoves {
   private final Map<String, ObjIntConsumer<ObjectName>> leaders = new TreeMap<>();
 
   private double probability;
-  private boolean isPaused;
 
   RandomMoves(Scheduler scheduler, int shardCount) {
     this.scheduler = scheduler;
@@ -34,10 +33,6 @@ public final class RandomMoves {
     scheduler.trace("moves with probability", probability);
   }
 
-  public void setPaused(boolean isPaused) {
-    this.isPaused = isPaused;
-  }
-
   void addLeader(String name, ObjIntConsumer<ObjectName> requestMove) {
     leaders.put(name, requestMove);
   }
@@ -47,7 +42,7 @@ public final class RandomMoves {
   }
 
   void observeMessage(ClientMessage message) {
-    List<ObjectName> keys = probability == 0 || isPaused ? List.of() : listKeys(message);
+    List<ObjectName> keys = probability == 0 ? List.of() : listKeys(message);
     if (keys.isEmpty() || !scheduler.drawBoolean(probability)) {
       return;
     }

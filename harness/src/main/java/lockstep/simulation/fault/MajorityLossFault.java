@@ -40,11 +40,8 @@ final class MajorityLossFault {
             .filter(shard -> !status.getNodeIds(shard).containsAll(stoppedNodeIds))
             .boxed()
             .collect(Collectors.toSet());
-    // A key of the probe would be unavailable on a pool whose loss is not detected yet.
-    context.cluster.getRandomMoves().setPaused(true);
     context.workload.checkAvailability(
         profile.shardCount(), liveShards, profile.extendTimeout(PROBE_TIMEOUT));
-    context.cluster.getRandomMoves().setPaused(false);
     context.endAllFaults();
   }
 }

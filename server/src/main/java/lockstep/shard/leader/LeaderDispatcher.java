@@ -290,6 +290,10 @@ public final class LeaderDispatcher implements ShardLeader {
       probeResponder.handleEndTurn(source, end);
     } else if (message instanceof LinkMessage.ProbeReply reply) {
       origin.handleProbeReply(source, reply);
+    } else if (message instanceof LinkMessage.OfferKey offer) {
+      mover.handleOffer(source, offer.key());
+    } else if (message instanceof LinkMessage.AcceptKey acceptance) {
+      mover.handleAcceptance(source, acceptance.key());
     } else if (message instanceof LinkMessage.RefreshStuck stuck) {
       refresher.failWaiters(stuck.key(), stuck.shard());
     } else if (message instanceof LinkMessage.ProbeStuck reply) {

@@ -85,7 +85,18 @@ public final class KeyMover {
    */
   public void requestMove(ObjectName key, int destination) {
     int receiver = term.isLocal(key) ? destination : term.shardMap.getOwner(key);
-    if (destination != term.shard && canMove(key, receiver) && queuedKeys.add(key)) {
+    if (destination != term.shard && canMove(key, receiver) && !queuedKeys.contains(key)) {
+      // A lost shard counts as reachable until a timeout, and a key sent to it would wait with it.
+      term.context.sendToShardImmediately(receiver, new LinkMessage.OfferKey(key));
+    }
+  }
+
+  public void handleOffer(int sender, ObjectName key) {
+    term.context.sendToShard(sender, new LinkMessage.AcceptKey(key));
+  }
+
+  public void handleAcceptance(int receiver, ObjectName key) {
+    if (canMove(key, receiver) && queuedKeys.add(key)) {
       barriers.runExclusively(
           key,
           () -> {
@@ -102,7 +113,7 @@ public final class KeyMover {
 
   private boolean canMove(ObjectName key, int receiver) {
     return term.ownsKey(key)
-        && (!term.isLocal(key) || canMoveOut(key, receiver))
+        && (term.isLocal(key) ? canMoveOut(key, receiver) : term.shardMap.getOwner(key) == receiver)
         && term.context.isShardReachable(receiver)
         && !transport.isCongested(receiver)
         && !term.context.getResourcePressures().containsKey(receiver);
