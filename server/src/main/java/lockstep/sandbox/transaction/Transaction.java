@@ -376,6 +376,8 @@ final class Transaction {
       case 1 -> function.invoke(value);
       case 2 -> function.invoke(value, arguments[1]);
       case 3 -> function.invoke(value, arguments[1], arguments[2]);
+      case 4 -> function.invoke(value, arguments[1], arguments[2], arguments[3]);
+      case 5 -> function.invoke(value, arguments[1], arguments[2], arguments[3], arguments[4]);
       default -> {
         Object[] allArguments = arguments.clone();
         allArguments[0] = value;

@@ -47,13 +47,18 @@ final class WatchEviction {
     long objectCount = usages.getValues().stream().filter(usage -> usage.size > 0).count();
     long share = maxSize / Math.max(1, objectCount);
     List<WatchTable.Event> removed = new ArrayList<>();
-    for (int count = events.size(); count > 0; count--) {
+    List<WatchTable.Event> skipped = new ArrayList<>();
+    while (!events.isEmpty()) {
+      boolean hasDeletedExcess =
+          deletedSize > Math.max(maxSize - existingSize, maxSize / DELETED_SHARE_DIVISOR);
+      if (!hasDeletedExcess && existingSize <= maxSize) {
+        break;
+      }
       WatchTable.Event event = events.removeFirst();
       Usage usage = usages.getValue(event.name());
       long size = getSize.applyAsLong(event);
       boolean isDeleted = event.version() <= usage.deletionVersion;
-      if (isDeleted
-          && deletedSize > Math.max(maxSize - existingSize, maxSize / DELETED_SHARE_DIVISOR)) {
+      if (isDeleted && hasDeletedExcess) {
         deletedSize -= size;
         removed.add(event);
       } else if (!isDeleted && existingSize > maxSize && usage.size > share) {
@@ -61,8 +66,11 @@ final class WatchEviction {
         existingSize -= size;
         removed.add(event);
       } else {
-        events.addLast(event);
+        skipped.add(event);
       }
+    }
+    for (int index = skipped.size() - 1; index >= 0; index--) {
+      events.addFirst(skipped.get(index));
     }
     return removed;
   }

@@ -6,6 +6,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,25 @@ class RecordTableTest {
       assertThat(restored.findObject(name).value()).isEqualTo(createValue(90, 1));
       assertThat(table.findObject(name).value()).isEqualTo(createValue(91, 3));
     }
+  }
+
+  @Test
+  void captureSortsByHashAndThenByName() {
+    List<ObjectName> names =
+        IntStream.range(0, 300_000).mapToObj(index -> ObjectName.of("n" + index)).toList();
+    assertThat(names.stream().mapToInt(ObjectName::hashCode).distinct().count())
+        .isLessThan(names.size());
+    ObjectTable table = new ObjectTable(new BundleStore(), new WatchTable());
+    StoredObject object = new StoredObject(ObjectKind.ATOM, new byte[1], null, null);
+    names.forEach(name -> table.applyWrite(new ObjectWrite.Replace(name, object, true)));
+
+    List<ObjectName> captured =
+        table.records.captureRecords().sortRecords().stream()
+            .map(ObjectRecords::decodeName)
+            .toList();
+    Comparator<ObjectName> order =
+        Comparator.comparingInt(ObjectName::hashCode).thenComparing(Comparator.naturalOrder());
+    assertThat(captured.equals(names.stream().sorted(order).toList())).isTrue();
   }
 
   @Test
