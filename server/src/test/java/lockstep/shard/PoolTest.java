@@ -130,6 +130,17 @@ class PoolTest {
   }
 
   @Test
+  void keysStayAtHomeWhileThePoolIsSilentButNotYetUnreachable() {
+    fixture.holdMessages(envelope -> envelope.target() == 0);
+    transferAmong(depots, 2);
+    assertThat(client.unanswered).isEmpty();
+    assertThat(countMoves()).isZero();
+    fixture.releaseMessages();
+    transferAmong(depots, 1);
+    assertThat(findOwners(depots)).containsOnly(0);
+  }
+
+  @Test
   void keysAvoidAPoolThatIsShortOfMemory() {
     fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
     transferAmong(depots, 2);

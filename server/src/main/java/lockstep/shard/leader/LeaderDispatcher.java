@@ -306,6 +306,7 @@ public final class LeaderDispatcher implements ShardLeader {
       retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {
       retransmitter.handlePong(source, pong);
+      placer.handlePong(source, pong);
     } else if (message instanceof LinkMessage.FetchBundle fetch) {
       bundles.handleFetch(source, fetch.id());
     } else {

@@ -5,6 +5,7 @@ import static lockstep.shard.routing.PoolPlanner.NO_POOL;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.move.MovedKeys;
@@ -34,6 +35,7 @@ public final class KeyPlacer implements KeyMover.Listener {
   private final KeyTable table;
   private final KeyLoadTracker loads;
   private final KeyMover mover;
+  private final MoveRequests moves;
   private final PoolPlanner planner;
   private final int poolCount;
   private final int maxKeyCount;
@@ -52,6 +54,7 @@ public final class KeyPlacer implements KeyMover.Listener {
     this.term = term;
     this.loads = loads;
     this.mover = mover;
+    moves = new MoveRequests(term, mover);
     table = term.keyTable;
     poolCount = Math.min(MovedKeys.MAX_POOL_COUNT, term.shardMap.shardCount());
     planner = new PoolPlanner(table, poolCount);
@@ -108,6 +111,10 @@ public final class KeyPlacer implements KeyMover.Listener {
     announceChanges(isRefresh ? refreshPoolStatus(nowNanos) : null);
   }
 
+  public void handlePong(int source, LinkMessage.Pong pong) {
+    moves.handlePong(source, pong);
+  }
+
   private void updatePlan() {
     table.removeExpired(term.context.nanoTime());
     planner.updatePlan(
@@ -140,7 +147,8 @@ public final class KeyPlacer implements KeyMover.Listener {
       changes.add(load.announceKey(shard, isPooled));
     }
     if (mustMove) {
-      mover.requestMove(load.name, isAdopted ? term.shardMap.getOwner(load.name) : pool);
+      moves.requestMove(
+          load.name, isAdopted ? term.shardMap.getOwner(load.name) : pool, lastDecayNanos);
     }
   }
 
