@@ -306,7 +306,6 @@ public final class LeaderDispatcher implements ShardLeader {
       retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {
       retransmitter.handlePong(source, pong);
-      placer.handlePong(source, pong);
     } else if (message instanceof LinkMessage.FetchBundle fetch) {
       bundles.handleFetch(source, fetch.id());
     } else {

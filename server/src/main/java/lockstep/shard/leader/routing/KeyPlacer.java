@@ -5,7 +5,6 @@ import static lockstep.shard.routing.PoolPlanner.NO_POOL;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.move.MovedKeys;
@@ -35,7 +34,6 @@ public final class KeyPlacer implements KeyMover.Listener {
   private final KeyTable table;
   private final KeyLoadTracker loads;
   private final KeyMover mover;
-  private final MoveRequests moves;
   private final PoolPlanner planner;
   private final int poolCount;
   private final int maxKeyCount;
@@ -54,7 +52,6 @@ public final class KeyPlacer implements KeyMover.Listener {
     this.term = term;
     this.loads = loads;
     this.mover = mover;
-    moves = new MoveRequests(term, mover);
     table = term.keyTable;
     poolCount = Math.min(MovedKeys.MAX_POOL_COUNT, term.shardMap.shardCount());
     planner = new PoolPlanner(table, poolCount);
@@ -111,10 +108,6 @@ public final class KeyPlacer implements KeyMover.Listener {
     announceChanges(isRefresh ? refreshPoolStatus(nowNanos) : null);
   }
 
-  public void handlePong(int source, LinkMessage.Pong pong) {
-    moves.handlePong(source, pong);
-  }
-
   private void updatePlan() {
     table.removeExpired(term.context.nanoTime());
     planner.updatePlan(
@@ -147,8 +140,7 @@ public final class KeyPlacer implements KeyMover.Listener {
       changes.add(load.announceKey(shard, isPooled));
     }
     if (mustMove) {
-      moves.requestMove(
-          load.name, isAdopted ? term.shardMap.getOwner(load.name) : pool, lastDecayNanos);
+      mover.requestMove(load.name, isAdopted ? term.shardMap.getOwner(load.name) : pool);
     }
   }
 
