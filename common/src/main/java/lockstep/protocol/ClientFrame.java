@@ -46,21 +46,12 @@ public final class ClientFrame {
       heartbeatCount++;
       return;
     }
-    Packet packet = getPacket(getShard(message));
+    ClientMessage.ShardMessage shardMessage = (ClientMessage.ShardMessage) message;
+    Packet packet = getPacket(shardMessage.shard());
     packet.lastSpan = messages.extendChain(packet.lastSpan);
     int startOffset = messages.size();
-    packet.run.write(messages.getWriter(), message);
+    packet.run.write(messages.getWriter(), shardMessage);
     packet.length += messages.size() - startOffset;
-  }
-
-  /** Before JDK 23, checking a class against a second interface writes a field of that class. */
-  private static int getShard(ClientMessage message) {
-    if (message instanceof ClientMessage.Request request) {
-      return request.shard();
-    }
-    return message instanceof ClientMessage.Read read
-        ? read.shard()
-        : ((ClientMessage.ShardMessage) message).shard();
   }
 
   private Packet getPacket(int shard) {

@@ -1,5 +1,6 @@
 package lockstep.protocol;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import lockstep.wire.Tag;
 
@@ -15,6 +16,11 @@ public sealed interface ClientMessage {
   /** A message for the leader of a shard. Any node accepts it, and forwards it if necessary. */
   sealed interface ShardMessage extends ClientMessage {
     int shard();
+
+    /** Returns this if it is a {@link Query}; see {@link Operation#asChannelOperation}. */
+    default @Nullable Query asQuery() {
+      return null;
+    }
   }
 
   /** A message whose sender may stop waiting. Its times affect only whether it is refused. */
@@ -132,6 +138,11 @@ public sealed interface ClientMessage {
     long readId();
 
     CommitReceipt receipt();
+
+    @Override
+    default Query asQuery() {
+      return this;
+    }
   }
 
   /**

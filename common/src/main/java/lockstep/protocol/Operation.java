@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
  * Result.NotApplied}.
  */
 public sealed interface Operation {
+  /**
+   * Returns this if it is a {@link ChannelOperation}. Before JDK 23, {@code instanceof} with a second
+   * interface writes a field of the class that all threads read, so code that runs for each request
+   * calls this and {@link #asSettlement}.
+   */
+  default @Nullable ChannelOperation asChannelOperation() {
+    return null;
+  }
+
+  default @Nullable Settlement asSettlement() {
+    return null;
+  }
+
   /** Returns whether this operation counts toward {@link Limits#MAX_PARKED_REQUESTS}. */
   default boolean canPark() {
     return false;
@@ -27,7 +40,8 @@ public sealed interface Operation {
   /** Returns about the size of the names in this operation. */
   default int countNameBytes() {
     if (!(this instanceof Transact transact)) {
-      return this instanceof ChannelOperation use ? use.channel().getBytes().length : 0;
+      ChannelOperation use = asChannelOperation();
+      return use == null ? 0 : use.channel().getBytes().length;
     }
     int byteCount = 0;
     for (int index = 0; index < transact.keys().size(); index++) {
@@ -155,6 +169,11 @@ public sealed interface Operation {
    */
   sealed interface ChannelOperation extends Operation {
     ObjectName channel();
+
+    @Override
+    default ChannelOperation asChannelOperation() {
+      return this;
+    }
   }
 
   /**
@@ -349,6 +368,11 @@ public sealed interface Operation {
    */
   sealed interface Settlement extends ChannelOperation {
     DeliveryId delivery();
+
+    @Override
+    default Settlement asSettlement() {
+      return this;
+    }
 
     @Override
     default ObjectName channel() {

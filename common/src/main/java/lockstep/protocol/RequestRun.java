@@ -15,11 +15,11 @@ public final class RequestRun {
   /** No {@link ClientMessage} has this tag. */
   private static final int SUCCESSOR_TAG = 254;
 
-  private static final Codec<ClientMessage> CODEC = Codec.of(ClientMessage.class);
+  private static final Codec<ClientMessage.ShardMessage> CODEC = Codec.of(ClientMessage.ShardMessage.class);
 
   private ClientMessage.@Nullable Request previous;
 
-  void write(WireWriter writer, ClientMessage message) {
+  void write(WireWriter writer, ClientMessage.ShardMessage message) {
     if (!(message instanceof ClientMessage.Request request)) {
       CODEC.write(writer, message);
       return;
@@ -41,8 +41,8 @@ public final class RequestRun {
       return previous;
     }
     packet.setMaxListLength(Limits.MAX_CLIENT_LIST_LENGTH);
-    if (!(CODEC.read(packet) instanceof ClientMessage.ShardMessage message)
-        || message.shard() != shard) {
+    ClientMessage.ShardMessage message = CODEC.read(packet);
+    if (message.shard() != shard) {
       throw new MalformedDataException("expected a message for shard " + shard);
     }
     previous = message instanceof ClientMessage.Request request ? request : previous;

@@ -288,16 +288,8 @@ public final class ForwardedClient implements ClientEndpoint {
       output.requestDisconnect("it sent a malformed frame: " + malformed.getMessage());
       return null;
     }
-    // Before JDK 23, checking a class against a second interface writes a field that all threads
-    // read.
-    ClientMessage.Timed timed = null;
-    if (message instanceof ClientMessage.Request request) {
-      timed = request;
-    } else if (message instanceof ClientMessage.Read read) {
-      timed = read;
-    } else if (message instanceof ClientMessage.Scan scan) {
-      timed = scan;
-    }
+    ClientMessage.Timed timed =
+        message instanceof ClientMessage.Request request ? request : message.asQuery();
     if (timed != null && timed.hasDeadline()) {
       clock.recordArrival(timed.sentMillis(), packet.arrivalNanos());
     }

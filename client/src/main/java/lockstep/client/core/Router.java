@@ -100,7 +100,8 @@ final class Router implements ConnectionPool.Listener {
   /** Submits an operation other than a transaction. */
   void submitRequest(Request request) {
     Operation operation = request.getOperation();
-    if (operation instanceof Operation.ChannelOperation use) {
+    Operation.ChannelOperation use = operation.asChannelOperation();
+    if (use != null) {
       getShard(use.channel()).getSession().channels.submit(use.channel(), request);
     } else {
       ObjectName name =

@@ -131,7 +131,8 @@ public final class Leadership implements LeaderContext {
 
   /** Returns false if {@code message}, or an input that it has caused, has to wait. */
   public boolean step(ClientEndpoint client, ShardMessage message) {
-    if (message instanceof ClientMessage.Query query) {
+    ClientMessage.Query query = message.asQuery();
+    if (query != null) {
       detectMissingEntry(query.receipt());
     } else if (message instanceof ClientMessage.Attach attach) {
       detectMissingEntry(attach.receipt());

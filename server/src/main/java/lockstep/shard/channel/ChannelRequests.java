@@ -57,11 +57,12 @@ public final class ChannelRequests {
   /** Returns the result, or null if the request has parked. */
   private @Nullable Result applyToChannel(
       Channel channel, Session session, long sequence, Operation.ChannelOperation operation) {
+    Operation.Settlement settlement = operation.asSettlement();
     if (operation instanceof Operation.Put put) {
       return putValue(channel, session, sequence, put);
     } else if (operation instanceof Operation.PutAll put) {
       return putValues(channel, session, sequence, put);
-    } else if (operation instanceof Operation.Settlement settlement) {
+    } else if (settlement != null) {
       return endDelivery(channel, session, settlement);
     } else if (operation instanceof Operation.AddDemand demand) {
       return addDemand(channel, session, demand);

@@ -230,7 +230,8 @@ public final class LeaderDispatcher implements ShardLeader {
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     startTerm();
     keySampler.observeMessage(message);
-    if (message instanceof ClientMessage.Query read) {
+    ClientMessage.Query read = message.asQuery();
+    if (read != null) {
       reads.handleRead(client, read);
     } else if (message instanceof ClientMessage.Attach attach) {
       LeaderSession session = gateway.attachSession(client, attach);

@@ -114,7 +114,8 @@ final class OperationChecks {
 
   /** Returns the name of {@code operation}, which is no transaction. */
   static ObjectName getTarget(Operation operation) {
-    if (operation instanceof Operation.ChannelOperation channelOperation) {
+    Operation.ChannelOperation channelOperation = operation.asChannelOperation();
+    if (channelOperation != null) {
       return channelOperation.channel();
     }
     return operation instanceof Operation.Watch watch

@@ -265,13 +265,14 @@ final class RequestAdmission {
       }
       return true;
     }
+    Operation.ChannelOperation channelOperation = operation.asChannelOperation();
     Result.Failed violation = checks.findViolation(session, operation);
     if (violation != null) {
       term.rejectRequest(state.getId(), sequence, violation);
 
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
-    } else if (operation instanceof Operation.ChannelOperation channelOperation) {
+    } else if (channelOperation != null) {
       channelOperations.startOperation(session, sequence, channelOperation);
     } else {
       watchOperations.startOperation(

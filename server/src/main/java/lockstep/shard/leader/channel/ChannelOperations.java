@@ -118,8 +118,8 @@ public final class ChannelOperations implements ChannelListener {
   /** Applies {@code operation}, unless it must wait for the grant of its delivery or for claims. */
   private void runOperation(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
-    if (operation instanceof Operation.Settlement settlement
-        && grantedKeys.isGranted(settlement.delivery())) {
+    Operation.Settlement settlement = operation.asSettlement();
+    if (settlement != null && grantedKeys.isGranted(settlement.delivery())) {
       Runnable retry = createRetry(session, sequence, operation);
       gateway.deferRequest(session, sequence, grantedKeys.addWaiter(settlement.delivery(), retry));
       return;
