@@ -22,7 +22,12 @@ public final class SequenceMap<V> {
   /** The ring grows only if at least one slot in this many is in use. */
   private static final int MAX_SLOTS_PER_VALUE = 4;
 
+  private record OldValue<V>(V value, int weight) {}
+
   private @Nullable Object[] ring = new Object[MIN_CAPACITY];
+
+  /** The weight of each value in {@link #ring}, or 0. */
+  private int[] weights = new int[MIN_CAPACITY];
 
   /** The lowest key that the ring can hold. */
   private long ringStart;
@@ -30,7 +35,7 @@ public final class SequenceMap<V> {
   private int ringCount;
 
   /** The values with keys below {@link #ringStart}, or null if there is none. */
-  private @Nullable Map<Long, V> oldValues;
+  private @Nullable Map<Long, OldValue<V>> oldValues;
 
   public int getSize() {
     return ringCount + (oldValues == null ? 0 : oldValues.size());
@@ -42,21 +47,36 @@ public final class SequenceMap<V> {
 
   public @Nullable V findValue(long key) {
     if (key < ringStart) {
-      return oldValues == null ? null : oldValues.get(key);
+      OldValue<V> old = findOldValue(key);
+      return old == null ? null : old.value();
     }
     return key - ringStart < ring.length ? getRingValue(key) : null;
   }
 
+  /** Returns the weight of the value of {@code key}, or 0, without touching that value. */
+  public int findWeight(long key) {
+    if (key < ringStart) {
+      OldValue<V> old = findOldValue(key);
+      return old == null ? 0 : old.weight();
+    }
+    return key - ringStart < ring.length ? weights[getIndex(key)] : 0;
+  }
+
   /** Adds {@code key}, which must be absent and not negative. */
   public void addValue(long key, V value) {
+    addValue(key, value, 0);
+  }
+
+  public void addValue(long key, V value, int weight) {
     if (key < ringStart) {
-      addOldValue(key, value);
+      addOldValue(key, value, weight);
       return;
     }
     if (key - ringStart >= ring.length) {
       advanceRing(key);
     }
     ring[getIndex(key)] = value;
+    weights[getIndex(key)] = weight;
     ringCount++;
   }
 
@@ -68,8 +88,10 @@ public final class SequenceMap<V> {
     V value = findValue(key);
     if (value != null) {
       ring[getIndex(key)] = null;
+      weights[getIndex(key)] = 0;
       if (--ringCount == 0 && ring.length > MAX_EMPTY_CAPACITY) {
         ring = new Object[MIN_CAPACITY];
+        weights = new int[MIN_CAPACITY];
       }
     }
     return value;
@@ -123,37 +145,46 @@ public final class SequenceMap<V> {
       } else if (MAX_SLOTS_PER_VALUE * ringCount > ring.length) {
         growRing();
       } else {
-        ring[getIndex(ringStart)] = null;
+        int index = getIndex(ringStart);
+        addOldValue(ringStart++, oldest, weights[index]);
+        ring[index] = null;
+        weights[index] = 0;
         ringCount--;
-        addOldValue(ringStart++, oldest);
       }
     }
   }
 
   private void growRing() {
     @Nullable Object[] grown = new Object[2 * ring.length];
+    int[] grownWeights = new int[grown.length];
     for (long key = ringStart; key < ringStart + ring.length; key++) {
+      grownWeights[(int) key & (grown.length - 1)] = weights[getIndex(key)];
       grown[(int) key & (grown.length - 1)] = getRingValue(key);
     }
     ring = grown;
+    weights = grownWeights;
   }
 
-  private void addOldValue(long key, V value) {
+  private @Nullable OldValue<V> findOldValue(long key) {
+    return oldValues == null ? null : oldValues.get(key);
+  }
+
+  private void addOldValue(long key, V value, int weight) {
     if (oldValues == null) {
       oldValues = new HashMap<>(2);
     }
-    oldValues.put(key, value);
+    oldValues.put(key, new OldValue<>(value, weight));
   }
 
   private @Nullable V removeOldValue(long key) {
     if (oldValues == null) {
       return null;
     }
-    V value = oldValues.remove(key);
+    OldValue<V> old = oldValues.remove(key);
     if (oldValues.isEmpty()) {
       oldValues = null;
     }
-    return value;
+    return old == null ? null : old.value();
   }
 
   @SuppressWarnings("unchecked")

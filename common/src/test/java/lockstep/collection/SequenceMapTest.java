@@ -20,7 +20,7 @@ class SequenceMapTest {
         counter += random.nextInt(500) == 0 ? random.nextInt(1 << 30) : 1;
         long key = Math.max(0, counter - random.nextInt(spread));
         if (expected.putIfAbsent(key, step) == null) {
-          map.addValue(key, step);
+          map.addValue(key, step, step + 1);
         }
         int retainedCount = random.nextInt(300) == 0 ? 0 : maxSize;
         while (expected.size() > retainedCount) {
@@ -29,7 +29,11 @@ class SequenceMapTest {
         }
         long probe = counter + spread - random.nextInt(4 * spread);
         assertThat(map.findValue(probe)).isEqualTo(expected.get(probe));
+        assertThat(map.findWeight(probe)).isEqualTo(expected.getOrDefault(probe, -1) + 1);
       }
+      map.removeIf(value -> value % 3 == 0);
+      expected.values().removeIf(value -> value % 3 == 0);
+      assertThat(map.copyValues()).containsExactlyElementsOf(expected.values());
       assertThat(map.getSize()).isEqualTo(expected.size());
       assertThat(map.copyKeys())
           .isEqualTo(expected.keySet().stream().mapToLong(Long::longValue).toArray());

@@ -15,7 +15,10 @@ public final class Session {
   private final SessionNonce nonce;
   private final SessionTotals totals;
 
-  /** The {@link PendingRequest} or {@link Result} of each unreleased request. */
+  /**
+   * The {@link PendingRequest} or {@link Result} of each unreleased request. A result's weight is its
+   * size, because it has left the CPU cache by its release.
+   */
   private final SequenceMap<Object> requests = new SequenceMap<>();
 
   long nextSequence = 1;
@@ -57,11 +60,11 @@ public final class Session {
   }
 
   public @Nullable Result findResult(long sequence) {
-    return requests.findValue(sequence) instanceof Result result ? result : null;
+    return requests.findWeight(sequence) > 0 ? (Result) requests.findValue(sequence) : null;
   }
 
   public @Nullable PendingRequest findPendingRequest(long sequence) {
-    return requests.findValue(sequence) instanceof PendingRequest request ? request : null;
+    return requests.findWeight(sequence) > 0 ? null : (PendingRequest) requests.findValue(sequence);
   }
 
   /** Returns the requests whose state is a {@code type}, in ascending order. */
@@ -124,8 +127,9 @@ public final class Session {
 
   void retainResult(long sequence, Result result) {
     if (sequence >= releasedBelow) {
-      requests.addValue(sequence, result);
-      countResult(result, 1);
+      int bytes = RESULT_OVERHEAD_BYTES + result.countPayloadBytes();
+      requests.addValue(sequence, result, bytes);
+      countResult(bytes, 1);
     }
   }
 
@@ -154,15 +158,15 @@ public final class Session {
   }
 
   private void releaseResult(long sequence) {
-    Result result = findResult(sequence);
-    if (result != null) {
+    int bytes = requests.findWeight(sequence);
+    if (bytes > 0) {
       requests.removeValue(sequence);
-      countResult(result, -1);
+      countResult(bytes, -1);
     }
   }
 
-  private void countResult(Result result, int sign) {
-    int bytes = sign * (RESULT_OVERHEAD_BYTES + result.countPayloadBytes());
+  private void countResult(int resultBytes, int sign) {
+    int bytes = sign * resultBytes;
     retainedBytes += bytes;
     totals.retainedBytes += bytes;
     totals.resultCount += sign;
@@ -171,10 +175,8 @@ public final class Session {
   /** Drops all requests, and subtracts them from the totals. */
   void clearRequests() {
     for (long sequence : requests.copyKeys()) {
-      Object request = requests.removeValue(sequence);
-      if (request instanceof Result result) {
-        countResult(result, -1);
-      } else if (request instanceof PendingRequest pending) {
+      releaseResult(sequence);
+      if (requests.removeValue(sequence) instanceof PendingRequest pending) {
         countPendingRequest(pending, -1);
       }
     }
