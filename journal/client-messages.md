@@ -24,6 +24,7 @@ They show where time went, and are no measurement of throughput.
 | A result's size is stored beside it | Release 3.6% | Not measured | Leader's loop, hot counter |
 | The client's unanswered requests and reads are in rings; a transaction visits only the sessions with puts or takes | 2 to 4%; 1% | Not measured | Workers, dispatch |
 | Requests are classified by virtual methods, since JDK 17 caches one interface per class | | Not measured | |
+| The clock is read after every 8th put | 4.7% for puts and acknowledgements | Not measured | Leader's loop, one channel |
 
 ## Windows
 

@@ -1,8 +1,8 @@
 package lockstep.protocol;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** What a client sends after its {@link Handshake}. A frame holds one or more messages. */
 public sealed interface ClientMessage {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Operation {
   /**
-   * Returns this if it is a {@link ChannelOperation}. Before JDK 23, {@code instanceof} with a second
-   * interface writes a field of the class that all threads read, so code that runs for each request
-   * calls this and {@link #asSettlement}.
+   * Returns this if it is a {@link ChannelOperation}. Before JDK 23, {@code instanceof} with a
+   * second interface writes a field of the class that all threads read, so code that runs for each
+   * request calls this and {@link #asSettlement}.
    */
   default @Nullable ChannelOperation asChannelOperation() {
     return null;

@@ -15,7 +15,8 @@ public final class RequestRun {
   /** No {@link ClientMessage} has this tag. */
   private static final int SUCCESSOR_TAG = 254;
 
-  private static final Codec<ClientMessage.ShardMessage> CODEC = Codec.of(ClientMessage.ShardMessage.class);
+  private static final Codec<ClientMessage.ShardMessage> CODEC =
+      Codec.of(ClientMessage.ShardMessage.class);
 
   private ClientMessage.@Nullable Request previous;
 

@@ -25,6 +25,9 @@ public final class ForwardedClient implements ClientEndpoint {
   /** The time after which a packet's further messages wait for the client's next turn. */
   private static final long TURN_NANOS = 50_000;
 
+  /** A put runs no function, so its time is short, and reading the clock is a part of it. */
+  private static final int PUTS_PER_CLOCK_READING = 8;
+
   /** The unhandled {@code messages} of a packet, which cost {@code cost}. */
   private record Packet(
       int shard, WireReader messages, RequestRun run, int cost, long arrivalNanos) {}
@@ -247,14 +250,16 @@ public final class ForwardedClient implements ClientEndpoint {
     ClientMessage.ShardMessage message;
     while ((message = readMessage(packet)) != null) {
       messageCount++;
-      putCount +=
-          message instanceof ClientMessage.Request request && request.operation().isPut() ? 1 : 0;
+      boolean isPut =
+          message instanceof ClientMessage.Request request && request.operation().isPut();
+      putCount += isPut ? 1 : 0;
+      boolean isClockDue = !isPut || putCount % PUTS_PER_CLOCK_READING == 0;
       isBlocked = !loop.dispatch(this, message);
       if (isBlocked
           || !packet.messages().hasRemaining()
           || !tasks.isEmpty()
           || output.isOverloaded()
-          || loop.readClock() - startNanos >= TURN_NANOS) {
+          || (isClockDue && loop.readClock() - startNanos >= TURN_NANOS)) {
         break;
       }
     }

@@ -16,8 +16,8 @@ public final class Session {
   private final SessionTotals totals;
 
   /**
-   * The {@link PendingRequest} or {@link Result} of each unreleased request. A result's weight is its
-   * size, because it has left the CPU cache by its release.
+   * The {@link PendingRequest} or {@link Result} of each unreleased request. A result's weight is
+   * its size, because it has left the CPU cache by its release.
    */
   private final SequenceMap<Object> requests = new SequenceMap<>();
 
