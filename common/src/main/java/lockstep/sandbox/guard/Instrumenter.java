@@ -38,6 +38,14 @@ public final class Instrumenter extends ClassVisitor {
   private static final String GUARD = Type.getInternalName(Guard.class);
   private static final String REFLECTION_GUARD = "lockstep/sandbox/runtime/ReflectionGuard";
   private static final String MULTIMETHOD_CACHES = "lockstep/sandbox/runtime/MultimethodCaches";
+  private static final String MAP_TYPE_TESTS = "lockstep/sandbox/runtime/MapTypeTests";
+  private static final Set<String> MAP_INTERFACES =
+      Set.of(
+          "clojure/lang/Associative",
+          "clojure/lang/ILookup",
+          "clojure/lang/IPersistentCollection",
+          "clojure/lang/IPersistentMap",
+          "clojure/lang/Seqable");
   private static final Set<String> LOCK_FREE_CLASSES =
       Set.of("clojure/lang/LockingTransaction", "clojure/lang/MultiFn", "clojure/lang/Ref");
 
@@ -163,6 +171,10 @@ public final class Instrumenter extends ClassVisitor {
             firstFreeLocal);
       } else if (opcode == Opcodes.NEWARRAY || opcode == Opcodes.ANEWARRAY) {
         guardArrayAllocation(code, instruction);
+      } else if (!isShipped
+          && instruction instanceof TypeInsnNode test
+          && MAP_INTERFACES.contains(test.desc)) {
+        code.set(test, createMapTypeTest(test));
       } else if (isShipped && (opcode == Opcodes.MONITORENTER || opcode == Opcodes.MONITOREXIT)) {
         // A run has one thread, and locks on shared objects, such as keywords, could deadlock two.
         code.set(instruction, new InsnNode(Opcodes.POP));
@@ -178,6 +190,19 @@ public final class Instrumenter extends ClassVisitor {
       code.insert(createGuardCall("stepIfLong", "()V"));
     }
     method.maxStack += 2;
+  }
+
+  /** Returns the call that replaces {@code test}, which is an {@code instanceof} or a cast. */
+  private static MethodInsnNode createMapTypeTest(TypeInsnNode test) {
+    boolean isCast = test.getOpcode() == Opcodes.CHECKCAST;
+    String simpleName = test.desc.substring(test.desc.lastIndexOf('/') + 1);
+    return new MethodInsnNode(
+        Opcodes.INVOKESTATIC,
+        MAP_TYPE_TESTS,
+        (isCast ? "castTo" : "is").concat(simpleName),
+        Type.getMethodDescriptor(
+            isCast ? Type.getObjectType(test.desc) : Type.BOOLEAN_TYPE,
+            Type.getType(Object.class)));
   }
 
   private boolean isDispatchClass() {

@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import clojure.lang.AFunction;
 import clojure.lang.Associative;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -230,7 +231,7 @@ final class ObjectState {
   @SuppressWarnings({"unchecked", "NullAway"}) // A malformed call fails with an exception.
   private static @Nullable Object invokeValidator(
       @Nullable Object function, @Nullable Object candidate) {
-    return function instanceof Validator<?> predicate
+    return !(function instanceof AFunction) && function instanceof Validator<?> predicate
         ? (Object) ((Validator<Object>) predicate).isValid(candidate)
         : ((IFn) function).invoke(candidate);
   }

@@ -1,5 +1,6 @@
 package lockstep.sandbox.transaction;
 
+import clojure.lang.AFunction;
 import clojure.lang.ArraySeq;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
@@ -362,7 +363,10 @@ final class Transaction {
 
   @SuppressWarnings("NullAway") // As in Clojure, calling nil throws NullPointerException.
   private static @Nullable Object invokeBody(@Nullable Object body) {
-    return body instanceof TransactionBody<?> javaBody ? javaBody.run() : ((IFn) body).invoke();
+    // A test for an interface is slow when it fails, and one for a class is not.
+    return !(body instanceof AFunction) && body instanceof TransactionBody<?> javaBody
+        ? javaBody.run()
+        : ((IFn) body).invoke();
   }
 
   /** Calls the function {@code arguments[0]} with {@code value} and the further arguments. */
