@@ -35,7 +35,6 @@ import lockstep.replica.wal.WalRecord;
 import lockstep.replica.wal.WalRecord.Tombstone;
 import lockstep.replica.wal.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
-import lockstep.shard.LinkMessage;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
 import lockstep.wire.WireReader;
@@ -160,15 +159,18 @@ public final class ShardHost {
     return leadership == null || leadership.step(client, message);
   }
 
-  /** Handles the body of an envelope of {@code LinkBatches}, or drops it if no replica leads. */
-  void stepLinkMessages(WireReader body) {
+  /** Collects the body of an envelope of {@code LinkBatches}, or drops it if no replica leads. */
+  void receiveLinkMessages(WireReader body) {
     Leadership leadership = getLeadership();
-    while (leadership != null && body.hasRemaining()) {
-      context.getMeter().startWork(shard);
-      leadership.step(body.readVarInt(), LinkMessage.CODEC.read(body));
-      if (body.hasRemaining()) {
-        context.readClock();
-      }
+    if (leadership != null) {
+      leadership.receiveLinkMessages(body);
+    }
+  }
+
+  void stepLinkMessages() {
+    Leadership leadership = getLeadership();
+    if (leadership != null) {
+      leadership.stepLinkMessages();
     }
   }
 

@@ -82,7 +82,8 @@ public final class ShardLoop
       return;
     }
     if (kind == MessageKind.LINK_MESSAGES) {
-      hostsByShard.get(address).stepLinkMessages(body);
+      meter.startWork(address);
+      hostsByShard.get(address).receiveLinkMessages(body);
       return;
     } else if (kind != MessageKind.REPLICA_MESSAGE) {
       clients.handleMessage(sourceNodeId, kind, address, body);
@@ -143,6 +144,9 @@ public final class ShardLoop
   public boolean finishCycle() {
     if (services.lifecycle().isStopped()) {
       return false;
+    }
+    for (int index = 0; index < hosts.size(); index++) {
+      hosts.get(index).stepLinkMessages();
     }
     meter.startWork(LoopMeter.SHARED);
     clients.handleEndOfCycle();

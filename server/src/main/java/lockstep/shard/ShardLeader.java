@@ -17,6 +17,9 @@ public interface ShardLeader {
   /** Handles a message that the leader of {@code sourceShard} passed to {@code sendToShard}. */
   void handleLinkMessage(int sourceShard, LinkMessage message);
 
+  /** Prepares for {@link #handleLinkMessage} on each of {@code inputs}. It changes no state. */
+  void prefetchState(List<LinkInput> inputs);
+
   /** Reports that {@code shard} has a new leader, or that messages to it may have been lost. */
   void handleLinkReset(int shard);
 

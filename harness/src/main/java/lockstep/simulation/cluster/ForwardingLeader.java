@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.inspection.ShardQuery;
@@ -21,6 +22,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   @Override
   public void handleClientMessage(ClientEndpoint client, ClientMessage.ShardMessage message) {
     leader.handleClientMessage(client, message);
+  }
+
+  @Override
+  public void prefetchState(List<LinkInput> inputs) {
+    leader.prefetchState(inputs);
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * shard, in their order. Its body is a series of source shards, each followed by a message.
  */
 public final class LinkBatches {
-  /** Each message can run a function, and the receiving loop yields only between envelopes. */
+  /** The receiving loop yields only between envelopes. */
   private static final int MAX_BATCH_MESSAGES = 32;
 
   private static final int MAX_BATCH_BYTES = 16 << 10;

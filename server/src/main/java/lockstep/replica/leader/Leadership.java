@@ -30,6 +30,7 @@ import lockstep.replica.topic.LeaderTopicContext;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
+import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ReceiptStatus;
 import lockstep.shard.ShardLeader;
@@ -39,6 +40,7 @@ import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.routing.KeyTable;
 import lockstep.time.TimerQueue;
+import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ public final class Leadership implements LeaderContext {
   private final GroupMaintenance maintenance;
   private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
 
+  private final LinkInbox linkInbox = new LinkInbox();
   private final long term;
   private final ReceiptIssuer receipts;
   private final TopicContext topicContext;
@@ -146,7 +149,39 @@ public final class Leadership implements LeaderContext {
     return waitingInputs.isEmpty();
   }
 
-  public void step(int sourceShard, LinkMessage message) {
+  /** Collects the messages in {@code body}, for {@link #stepLinkMessages}. */
+  public void receiveLinkMessages(WireReader body) {
+    while (body.hasRemaining()) {
+      linkInbox.readMessage(body);
+      if (linkInbox.isFull()) {
+        stepLinkMessages();
+      }
+    }
+  }
+
+  /** Handles the collected link messages. A cycle that has received any must call this. */
+  public void stepLinkMessages() {
+    if (linkInbox.isEmpty()) {
+      return;
+    }
+    List<LinkInput> inputs = linkInbox.takeBatch();
+    context.getMeter().startWork(shard);
+    if (inputs.size() > 1) {
+      shardLeader.prefetchState(inputs);
+    }
+    for (int index = 0; index < inputs.size(); index++) {
+      LinkInput input = inputs.get(index);
+      // The time of an input decides whether its function counts as slow.
+      if (input.message() instanceof LinkMessage.Granted) {
+        context.readClock();
+        context.getMeter().startWork(shard);
+      }
+      step(input.source(), input.message());
+    }
+    context.readClock();
+  }
+
+  private void step(int sourceShard, LinkMessage message) {
     if (!mustWait()) {
       shardLeader.handleLinkMessage(sourceShard, message);
       finishInput();

@@ -7,6 +7,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
+import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
@@ -34,6 +35,7 @@ import lockstep.shard.leader.session.SessionExpiry;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.topic.TopicLeader;
+import lockstep.shard.leader.transaction.coordinator.AttemptPrefetch;
 import lockstep.shard.leader.transaction.coordinator.CallRunner;
 import lockstep.shard.leader.transaction.coordinator.CoordinatorLeader;
 import lockstep.shard.leader.transaction.coordinator.RemoteObjects;
@@ -79,6 +81,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ParticipantLeader participant;
   private final RequestAdmission admission;
 
+  private final LinkPrefetch prefetch;
   private boolean isStarted;
 
   public LeaderDispatcher(
@@ -184,6 +187,7 @@ public final class LeaderDispatcher implements ShardLeader {
     retransmitter =
         new Retransmitter(
             term, List.of(transport, participant, sequencer, withheldResults, origin));
+    prefetch = new LinkPrefetch(state.objects, new AttemptPrefetch(sequencer), participant);
     OperationChecks checks = new OperationChecks(term, state.watches, state.channels);
     admission =
         new RequestAdmission(
@@ -245,6 +249,11 @@ public final class LeaderDispatcher implements ShardLeader {
       admission.handleMessage(client, message);
     }
     term.finishInput();
+  }
+
+  @Override
+  public void prefetchState(List<LinkInput> inputs) {
+    prefetch.loadState(inputs);
   }
 
   @Override

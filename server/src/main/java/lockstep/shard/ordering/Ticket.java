@@ -54,6 +54,15 @@ public abstract class Ticket extends IdTable.Entry {
     return queue == null ? 1 : queue.slotCount;
   }
 
+  /** Loads the nodes into the CPU cache. The caller must store the result. */
+  public final int prefetchNodes() {
+    int sum = 0;
+    for (KeyQueue.Node node : nodes) {
+      sum += node.queue == null ? 0 : 1;
+    }
+    return sum;
+  }
+
   /** Returns whether another shard coordinates the attempt. */
   protected abstract boolean isRemote();
 

@@ -299,6 +299,15 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     }
   }
 
+  /** Reads what the decision of an attempt will use. The caller must store the result. */
+  public int prefetchAttempt(int source, long attemptId) {
+    RemoteAttempt attempt = attempts.findEntry(source, attemptId);
+    Claim claim = claimTable.findClaim(source, attemptId);
+    return attempt == null || claim == null
+        ? 0
+        : attempt.prefetchNodes() + (int) (attempt.startNanos + claim.getLowestPosition());
+  }
+
   public void handleDeliver(int source, LinkMessage.Deliver deliver) {
     if (!transport.acceptSequence(source, deliver.sequence())) {
       return;
