@@ -40,6 +40,10 @@ Not measured: the latency of a read at the home on real processes, and the cost 
 
 ## Tests
 
-`ForcedEpochTest` forces random shards while keys move, with and without lost entries, and checks owners and watches. Of 14 planted bugs, the simulator
-found 13 within 73 seeds. A bug that only mirrored a write to a stale copy survived 60 seeds, and was replaced by one that omits the full value.
-A refresh that ignores the pool's grants is rare, because a pool usually coordinates its own keys; `KeyMoveTest` has that case.
+`ForcedEpochTest` forces random shards while keys move, with and without lost entries, and checks owners and watches. The simulator found 13
+planted bugs within 73 seeds each. It missed two others:
+
+| Bug | Outcome |
+|---|---|
+| A write is mirrored to a stale copy, only between a refresh and its answer | Survived 60 seeds. Replaced by one that omits the full value |
+| A refresh ignores the pool's grants | Survived about 300 seeds and `RandomizedShardTest`, probably because a pool coordinates most transactions on its keys. Two tests of `KeyMoveTest` fail with it |

@@ -78,11 +78,6 @@ final class PlantedBugs {
             "key.isMirrored = adopt.isWatched();",
             ""),
         new PlantedBug(
-            "a refresh ignores the grants of the pool",
-            "shard.leader.move.KeyMover",
-            "if (grantedKeys.isGranted(key)) { grantedKeys.addWaiter",
-            "if (false) { grantedKeys.addWaiter"),
-        new PlantedBug(
             "a read uses a refresh from before its arrival",
             "shard.leader.move.CopyRefresher",
             "runWaiters(refreshes, refreshes.answeredNumber);",

@@ -3,6 +3,8 @@ package lockstep.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -408,6 +410,19 @@ class KeyMoveTest {
       fixture.releaseMessages();
       assertThat(countAdoptedKeys()).isEqualTo(receiver == POOL ? 1 : 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {POOL, HOME})
+  void movedKeyCannotGrowWhileItsPoolOrItsHomeHasAShortage(int shard) {
+    moveKey(POOL);
+    fixture.pressures.put(shard, new ResourcePressure(1, ResourcePressure.Resource.HEAP, false));
+    long growth = poolClient.append("b", key);
+    long deletion = poolClient.transact(List.of(key), run -> run.delete(key));
+    fixture.settle();
+    assertThat(poolClient.results.get(growth)).isInstanceOf(Result.Failed.class);
+    assertThat(poolClient.getReturned(deletion)).isEqualTo("a");
+    fixture.pressures.clear();
   }
 
   @Test

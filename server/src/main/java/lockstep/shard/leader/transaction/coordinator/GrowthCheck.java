@@ -61,7 +61,9 @@ final class GrowthCheck {
       }
     }
     for (Evaluation.Write write : completed.writes()) {
-      int shard = view.getOwner(write.name());
+      // The home of a moved key keeps a copy, and logs the writes that are watched.
+      int home = term.shardMap.getOwner(write.name());
+      int shard = pressures.containsKey(home) ? home : view.getOwner(write.name());
       ResourcePressure pressure = pressures.get(shard);
       if (pressure != null) {
         growthBytes +=
