@@ -45,8 +45,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a coordinator compares the counts of two owners of a key",
             "shard.leader.transaction.coordinator.RemoteObjects",
-            "private record OwnedKey(int owner, ObjectName name) {}",
-            "private record OwnedKey(int owner, ObjectName name) { public boolean equals(Object other) { return name.equals(((OwnedKey) other).name); } public int hashCode() { return name.hashCode(); } }"),
+            "Owner owner = owners[shard];",
+            "shard = 0; Owner owner = owners[shard];"),
         new PlantedBug(
             "a restarted link repeats an adoption",
             "shard.state.StateRecovery",
