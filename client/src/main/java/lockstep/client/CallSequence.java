@@ -27,7 +27,7 @@ final class CallSequence {
 
     /** Sends {@code call} after the unfinished calls of this thread on {@code name}. */
     void submitCall(ObjectName name, ObjectCall call, boolean isBlocking) {
-      Key key = new Key(Thread.currentThread(), name);
+      Key key = new Key(Thread.currentThread().getId(), name);
       CallSequence sequence = sequences.get(key);
       if (sequence != null && sequence.trySubmit(call)) {
         return;
@@ -43,7 +43,7 @@ final class CallSequence {
     }
   }
 
-  private record Key(Thread thread, ObjectName name) {}
+  private record Key(long threadId, ObjectName name) {}
 
   private final Table table;
   private final Key key;

@@ -131,7 +131,7 @@ final class ObjectCall implements ResultHandler {
 
   @Override
   public void handleResult(Result result) {
-    if (sequence == null) {
+    if (sequence == null || !(result instanceof Result.Failed)) {
       acceptResult(result);
       return;
     }
@@ -140,8 +140,9 @@ final class ObjectCall implements ResultHandler {
   }
 
   private void acceptResult(Result result) {
-    if (!Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
-      finishInSequence(/* mayHaveEffect= */ !(result instanceof Result.Failed));
+    boolean hasFailed = result instanceof Result.Failed;
+    if (!hasFailed || !Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
+      finishInSequence(/* mayHaveEffect= */ !hasFailed);
       pending.complete(
           () -> decodeResult(runtime.requireSuccess(result)), result.countPayloadBytes());
     } else if (sequence != null) {

@@ -159,7 +159,9 @@ public final class CallEncoder {
   /** Returns the current values of this thread's bindings of application Vars. */
   public static IPersistentMap getApplicationBindings() {
     IPersistentMap bindings = PersistentArrayMap.EMPTY;
-    for (Var var : OmittedBindings.listBoundVars()) {
+    List<Var> vars = OmittedBindings.listBoundVars();
+    for (int index = 0; index < vars.size(); index++) {
+      Var var = vars.get(index);
       bindings = bindings.assoc(var, var.deref());
     }
     return bindings;

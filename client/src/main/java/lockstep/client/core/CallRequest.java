@@ -67,6 +67,12 @@ final class CallRequest extends Request {
   }
 
   @Override
+  protected int prefetchState() {
+    Operation.Transact transact = getTransact();
+    return transact.keys().size() + transact.call().payload().length;
+  }
+
+  @Override
   protected boolean expectsPromptResult() {
     return true;
   }

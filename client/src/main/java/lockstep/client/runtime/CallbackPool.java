@@ -14,7 +14,7 @@ public final class CallbackPool {
   public static final int MAX_THREAD_COUNT = 256;
 
   private static final int PARALLELISM =
-      Math.min(MAX_THREAD_COUNT / 4, Math.max(4, Runtime.getRuntime().availableProcessors() / 4));
+      Math.min(MAX_THREAD_COUNT / 4, Math.max(4, Runtime.getRuntime().availableProcessors() / 2));
   private static final long CHECK_INTERVAL_MILLIS = 5;
   private static final int TASKS_PER_WAKE_UP = 32;
 
@@ -31,6 +31,9 @@ public final class CallbackPool {
   private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isCheckScheduled = new AtomicBoolean();
   private long stalledCheckCount;
+
+  /** Whether the limit of {@link #executor} is raised, whose fields change with each wake-up. */
+  private volatile boolean isEnlarged;
 
   private final class Worker extends Thread {
     /** Odd while a callback runs. */
@@ -64,7 +67,7 @@ public final class CallbackPool {
     ClassLoader applicationLoader = Thread.currentThread().getContextClassLoader();
     return task -> {
       executor.execute(() -> runTask(task, applicationLoader));
-      if (executor.getMaxActiveCount() > PARALLELISM) {
+      if (isEnlarged) {
         scheduleCheck();
       }
     };
@@ -109,6 +112,7 @@ public final class CallbackPool {
     if (executor.hasQueuedTasks()) {
       scheduleCheck();
     }
+    isEnlarged = blockedCount > 0;
     executor.setMaxActiveCount(Math.min(PARALLELISM + blockedCount, MAX_THREAD_COUNT));
     stalledCheckCount = stalledCount < MAX_THREAD_COUNT ? 0 : stalledCheckCount + 1;
     if (stalledCheckCount == STALLED_CHECK_COUNT) {

@@ -26,14 +26,22 @@ public final class PendingResult<T extends @Nullable Object> {
   /** The {@link #observer} once the outcome is set. */
   private static final Object COMPLETED = new Object();
 
+  /** The {@link #observer} that stands for {@link #completion}. */
+  private static final Object FUTURE = new Object();
+
   private final Executor callbackExecutor;
   private final ClientMemoryBudget.Share memory;
 
   private volatile @Nullable Supplier<T> outcome;
 
-  /** The waiting thread or the {@link FutureCompletion}, of which there is one at a time. */
+  /** The waiting thread or {@link #FUTURE}, of which there is one at a time. */
   @SuppressWarnings("UnusedVariable") // Accessed through OBSERVER.
   private volatile @Nullable Object observer;
+
+  /** The event loop passes it on without reading it, which would be a cache miss. */
+  private @Nullable Runnable completion;
+
+  private volatile @Nullable CompletableFuture<Boolean> end;
 
   /** The size of the encoded result. Written before {@link #outcome}. */
   private long payloadBytes;
@@ -72,15 +80,41 @@ public final class PendingResult<T extends @Nullable Object> {
       Object waiting = OBSERVER.getAndSet(this, COMPLETED);
       if (waiting instanceof Thread thread) {
         CycleHandOff.wakeThread(thread);
-      } else if (waiting instanceof FutureCompletion<?> completion) {
-        scheduleCompletion(completion);
+      } else if (waiting != null) {
+        scheduleCompletion();
       }
     }
   }
 
-  private void scheduleCompletion(FutureCompletion<?> completion) {
-    completion.prepare(memory, ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes);
-    callbackExecutor.execute(completion);
+  private void scheduleCompletion() {
+    memory.addUsage(ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes);
+    callbackExecutor.execute(Objects.requireNonNull(completion));
+    CompletableFuture<Boolean> observedEnd = end;
+    if (observedEnd != null) {
+      observedEnd.complete(true);
+    }
+  }
+
+  /** Undoes the charge for a result that waits for a callback thread. */
+  void releaseMemory() {
+    memory.addUsage(-(ClientMemoryBudget.OVERHEAD_BYTES + payloadBytes));
+  }
+
+  boolean hasEnded() {
+    return outcome != null;
+  }
+
+  /** Returns a future that is done once this operation, which has a future, has ended. */
+  synchronized CompletableFuture<?> observeEnd() {
+    CompletableFuture<Boolean> observedEnd = end;
+    if (observedEnd == null) {
+      observedEnd = new CompletableFuture<>();
+      end = observedEnd;
+    }
+    if (hasEnded()) {
+      observedEnd.complete(true);
+    }
+    return observedEnd;
   }
 
   /** Returns the result, or throws it. The operation must have ended. */
@@ -90,8 +124,10 @@ public final class PendingResult<T extends @Nullable Object> {
 
   /** Like {@link #complete(Supplier)}, for a {@code result} that retains {@code byteCount}. */
   public void complete(Supplier<T> result, long byteCount) {
-    payloadBytes = byteCount;
-    complete(result);
+    if (outcome == null) {
+      payloadBytes = byteCount;
+      complete(result);
+    }
   }
 
   /**
@@ -179,10 +215,10 @@ public final class PendingResult<T extends @Nullable Object> {
 
   /** As {@link #toFuture}, with a new {@code future} of the caller's. */
   public <F extends ResultFuture<T>> F attachFuture(F future) {
-    FutureCompletion<T> completion = new FutureCompletion<>(this, future);
-    future.source = completion;
-    if (!OBSERVER.compareAndSet(this, null, completion)) {
-      scheduleCompletion(completion);
+    future.source = new FutureCompletion<>(this, future);
+    completion = future.source;
+    if (!OBSERVER.compareAndSet(this, null, FUTURE)) {
+      scheduleCompletion();
     }
     return future;
   }

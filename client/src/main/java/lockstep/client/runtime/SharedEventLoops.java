@@ -10,8 +10,14 @@ import lockstep.transport.NettyEventLoop;
  * thread ends when its last client is closed.
  */
 public final class SharedEventLoops {
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /**
+   * Up to four busy clients get a thread each, unless that leaves too few cores for their callers.
+   */
   private static final int MAX_LOOP_COUNT =
-      Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+      Math.max(Math.max(1, PROCESSOR_COUNT / 8), Math.min(4, PROCESSOR_COUNT / 3));
+
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
   private SharedEventLoops() {}

@@ -15,9 +15,6 @@ public abstract class ClientCommand {
   /** The view to which that was charged. */
   ClientMemoryBudget.@Nullable Share share;
 
-  /** Whether that is part of the share of puts, and not of requests. */
-  boolean usesPutShare;
-
   protected final long timeoutNanos;
 
   /** In the time of {@link ClientScheduler}; set when the command reaches the loop. */
@@ -48,6 +45,15 @@ public abstract class ClientCommand {
   /** Returns whether this is a read or a call, whose result usually takes one round trip. */
   protected boolean expectsPromptResult() {
     return false;
+  }
+
+  /**
+   * Reads the objects that the start of this command needs, and returns any number that depends on
+   * them. Another core wrote them, and the cache misses of several commands overlap in a short
+   * loop.
+   */
+  protected int prefetchState() {
+    return 0;
   }
 
   /** Tells the handler that the command ended without a result. */

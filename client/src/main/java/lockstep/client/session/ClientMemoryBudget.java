@@ -65,7 +65,10 @@ public final class ClientMemoryBudget {
 
     private static final int NO_HOLDER = -1;
 
-    private final AtomicLong usedBytes;
+    /** Below this fraction of the share, no holder can use enough to matter. */
+    private static final int NEGLIGIBLE_USAGE_DIVISOR = 64;
+
+    private final UsageCounter usedBytes;
     private final AtomicLongArray holderBytes;
 
     /**
@@ -79,7 +82,7 @@ public final class ClientMemoryBudget {
     private final RequestFailure refusal;
 
     private Share(long heapBytes, int divisor, String content, String remedy) {
-      this.usedBytes = new AtomicLong();
+      this.usedBytes = new UsageCounter(heapBytes / divisor);
       this.holderBytes = new AtomicLongArray(HOLDER_COUNTER_COUNT);
       this.excessBytes = new AtomicLong();
       this.holderIndex = NO_HOLDER;
@@ -104,14 +107,19 @@ public final class ClientMemoryBudget {
       return new Share(this, Math.floorMod(holder.hashCode(), HOLDER_COUNTER_COUNT));
     }
 
-    /** Adds {@code byteCount}, which is negative to release memory. */
-    public void addUsage(long byteCount) {
-      usedBytes.addAndGet(byteCount);
-      addHolderUsage(byteCount);
+    /**
+     * As {@link #forHolder}, for one item of {@code payloadBytes}. While the share is nearly empty
+     * the item is charged to no holder, which saves two writes to shared memory.
+     */
+    public Share forItem(ObjectName holder, long payloadBytes) {
+      return usedBytes.getEstimate() + payloadBytes < limitBytes / NEGLIGIBLE_USAGE_DIVISOR
+          ? this
+          : forHolder(holder);
     }
 
-    /** For a caller that changes the total later, in a batch. */
-    public void addHolderUsage(long byteCount) {
+    /** Adds {@code byteCount}, which is negative to release memory. */
+    public void addUsage(long byteCount) {
+      usedBytes.add(byteCount);
       if (holderIndex != NO_HOLDER) {
         long oldBytes = holderBytes.getAndAdd(holderIndex, byteCount);
         long addedExcessBytes =
@@ -133,15 +141,16 @@ public final class ClientMemoryBudget {
     }
 
     public long getUsedBytes() {
-      return usedBytes.get();
+      return usedBytes.computeSum();
     }
 
     private long countFreeBytes(long maxBytes) {
-      long freeBytes = maxBytes - usedBytes.get();
+      long freeBytes = maxBytes - usedBytes.getEstimate();
       if (holderIndex == NO_HOLDER || freeBytes >= limitBytes / RESERVE_DIVISOR) {
         return freeBytes;
       }
-      long unreservedBytes = Math.max(freeBytes, limitBytes - usedBytes.get() + excessBytes.get());
+      long unreservedBytes =
+          Math.max(freeBytes, limitBytes - usedBytes.getEstimate() + excessBytes.get());
       long reserveBytes = (unreservedBytes + limitBytes / 2) / RESERVE_DIVISOR;
       return Math.max(freeBytes, reserveBytes - holderBytes.get(holderIndex));
     }

@@ -12,10 +12,6 @@ import org.jspecify.annotations.Nullable;
  * budget for all commands that have not completed.
  */
 public final class CommandQueue {
-  /**
-   * Capacity returns in batches, so that the loop rarely writes the counter that producers write.
-   */
-  private static final int RELEASE_BATCH_BYTES = 8 << 10;
 
   private static final long MAX_SERIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_SERIAL_COUNT = 8;
@@ -26,8 +22,6 @@ public final class CommandQueue {
   private final AtomicReference<@Nullable ClientCommand> newest = new AtomicReference<>();
   private final Runnable drainTask = this::drain;
   private volatile @Nullable RequestFailure shutdownFailure;
-  private long releasedRequestBytes;
-  private long releasedPutBytes;
 
   /** The bounded commands that have started and not completed. */
   private int runningCount;
@@ -35,6 +29,10 @@ public final class CommandQueue {
   private int waitingTakeCount;
   private long lastStartTime;
   private long serialCount;
+
+  /** Keeps the compiler from removing the reads of {@link ClientCommand#prefetchState}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   public CommandQueue(
       ClientScheduler scheduler, ClientMemoryBudget budget, Consumer<ClientCommand> consumer) {
@@ -45,7 +43,7 @@ public final class CommandQueue {
 
   /** Adds {@code command}, or fails it if the share of requests is full for {@code holder}. */
   public void addBounded(ClientCommand command, ObjectName holder, int payloadBytes) {
-    ClientMemoryBudget.Share share = budget.requests.forHolder(holder);
+    ClientMemoryBudget.Share share = budget.requests.forItem(holder, payloadBytes);
     RequestFailure refusal = share.findRefusal();
     if (refusal == null) {
       addCharged(command, share, payloadBytes);
@@ -66,8 +64,8 @@ public final class CommandQueue {
 
   /** Adds a put. Its caller has checked the budget, because a refusal must not be overtaken. */
   public void addPut(ClientCommand command, ObjectName channel, int payloadBytes) {
-    command.usesPutShare = true;
-    addCharged(command, budget.puts.forHolder(channel), payloadBytes);
+
+    addCharged(command, budget.puts.forItem(channel, payloadBytes), payloadBytes);
   }
 
   /** Adds {@code command} and charges {@code share}, even if that is full. */
@@ -100,7 +98,6 @@ public final class CommandQueue {
 
   /** Makes later commands fail on the thread that adds them, since the loop may stop. */
   public void shutDown(RequestFailure failure) {
-    flushReleasedBytes();
     shutdownFailure = failure;
     failAll(failure);
   }
@@ -121,11 +118,11 @@ public final class CommandQueue {
     int byteCount = command.reservedBytes;
     command.reservedBytes = 0;
     if (command.share != null) {
-      command.share.addHolderUsage(-byteCount);
+      command.share.addUsage(-byteCount);
     }
     if (shutdownFailure != null) {
       // Any thread can get here now.
-      (command.usesPutShare ? budget.puts : budget.requests).addUsage(-byteCount);
+
       return;
     }
     if (command.startTime != ClientScheduler.NEVER) {
@@ -134,21 +131,6 @@ public final class CommandQueue {
     }
     runningCount -= byteCount > 0 ? 1 : 0;
     waitingTakeCount -= byteCount > 0 && command.waitsForValue() ? 1 : 0;
-    if (command.usesPutShare) {
-      releasedPutBytes += byteCount;
-    } else {
-      releasedRequestBytes += byteCount;
-    }
-    if (releasedPutBytes + releasedRequestBytes >= RELEASE_BATCH_BYTES) {
-      flushReleasedBytes();
-    }
-  }
-
-  private void flushReleasedBytes() {
-    budget.puts.addUsage(-releasedPutBytes);
-    budget.requests.addUsage(-releasedRequestBytes);
-    releasedPutBytes = 0;
-    releasedRequestBytes = 0;
   }
 
   /** Releases {@code command} and makes the last call to its handler. */
@@ -163,6 +145,7 @@ public final class CommandQueue {
     ClientCommand command = newest.getAndSet(null);
     while (command != null) {
       ClientCommand older = command.next;
+      prefetchSum += command.prefetchState();
       command.next = oldest;
       oldest = command;
       command = older;
