@@ -125,7 +125,7 @@ public final class Selection {
           var unused = check.thenRun(this::resume);
           return;
         }
-        isKnownEmpty = check != null && checks.remove().join();
+        isKnownEmpty = check != null && checks.remove().getNow(false);
         if (!clauses.get(startedCount++).start(this)) {
           return;
         }
