@@ -24,7 +24,10 @@ It needs 20 s of a second core before the JIT has finished.
 | A snapshot sorts by radix, and prefetches its records | One record of 350 bytes, without the file | 533 ns | 253 ns |
 | Clojure's transaction is reused, keywords are read without branches, and array maps are written from their array (measured together) | Replay of dispatch | 7,577 ns, 9,371 bytes | 6,979 ns, 8,257 bytes |
 | The same | Replay of transfers through a hub | 3,544 ns, 6,925 bytes | 2,164 ns, 4,342 bytes |
+| The sandbox's Clojure tests maps by class, and updates of five arguments skip `applyTo` (measured together) | Replay on three threads, two runs: dispatch; the hub | 9.5, 9.8; 4.1, 4.3 µs | 8.2, 9.2; 3.1, 3.4 µs |
 | None of them | Replay of a counter's swap | 331, 380 ns | 347, 400 ns |
+
+Before JDK 23 a class caches only the last interface that it was tested for. An agent that counted showed ten changes of that field per dispatch, most between `get` and `assoc` on array maps.
 
 Java has no prefetch instruction. `RecordPrefetch` loads a batch in short loops whose iterations do not depend on each other, so the processor overlaps their misses.
 Followers and snapshots use it. A leader still looks up one object at a time.
@@ -53,3 +56,16 @@ and each write costs more just when the shard is busiest. This follows from the 
 | Computing the delta while encoding | Not built. The delta is 0.4% of the samples, of which a quarter is the checksum |
 | `-XX:UseAVX=2`, against the 3% to 5% in the AVX-512 copy routine | Replay 6,451 and 8,265 ns, against 6,809 and 7,767 |
 
+## The JIT
+
+On servers of 2 cores, C2 still took 29% of the CPU time after a minute of load. These options were measured and not adopted here, because neither a failover nor a full cluster was run with them.
+
+| Options | C2's CPU time in `simulate contention`, s | Replay of dispatch; of a swap, ns |
+|---|---|---|
+| The servers' own | 29, 33, 28 | 5,988; 391 |
+| `-XX:FreqInlineSize=120 -XX:InlineSmallCode=1000` | 14, 15 | 6,200; 371 |
+| `-XX:InlineSmallCode=1000` | 22, 22 | |
+| `-XX:MaxInlineLevel=6`; no loop unrolling; no inlining of long integers' codecs | 27; 29; 28 | |
+| The default trap limits | 38, 35 | 5,394; 279 |
+
+Of two one-server clusters that ran side by side, the one with both inlining limits reached its full rate after 15 s, and the other after 30 s. Their steady rates were equal, and may have been limited by the clients.

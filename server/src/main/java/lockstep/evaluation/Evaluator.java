@@ -28,4 +28,12 @@ public interface Evaluator {
    * throws because of the call's content, and has no effect besides its result.
    */
   Evaluation evaluate(Call call, TransactionInput input);
+
+  /**
+   * Returns whether a run of this instance of {@code call} has drawn a seed or read the clock. Only
+   * a further run of the same instance repeats those values.
+   */
+  default boolean hasRecordedValues(Call call) {
+    return false;
+  }
 }

@@ -12,6 +12,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.sandbox.guard.Budget;
+import lockstep.sandbox.guard.RunEnvironment;
 
 /**
  * Runs shipped calls in an isolated, instrumented copy of Clojure, which all evaluators of a JVM
@@ -56,6 +57,11 @@ public final class SandboxEvaluator implements Evaluator {
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
     return isolatedEvaluator.join().evaluate(call, input);
+  }
+
+  @Override
+  public boolean hasRecordedValues(Call call) {
+    return RunEnvironment.hasCallState(call.payload());
   }
 
   private Evaluator createIsolatedEvaluator(

@@ -53,6 +53,11 @@ public final class RunEnvironment {
     return Meter.getCurrent().getEnvironment();
   }
 
+  /** Returns whether a run of the call with this very {@code payload} has created its state. */
+  public static boolean hasCallState(byte[] payload) {
+    return CALL_STATES.containsKey(payload);
+  }
+
   /** Starts a run of the call that has {@code callPayload}, or with null ends the run. */
   public void reset(byte @Nullable [] callPayload) {
     payload = callPayload;

@@ -13,6 +13,10 @@ public final class WeakIdentityMap<V> {
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collectedKeys = new ReferenceQueue<>();
 
+  boolean containsKey(Object object) {
+    return !entries.isEmpty() && entries.containsKey(new Key(object, null));
+  }
+
   public V computeIfAbsent(Object object, Supplier<V> valueSupplier) {
     V value = entries.get(new Key(object, null));
     if (value != null) {

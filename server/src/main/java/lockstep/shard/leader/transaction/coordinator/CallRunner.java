@@ -70,6 +70,11 @@ public final class CallRunner {
         attempt);
   }
 
+  /** See {@link Evaluator#hasRecordedValues}. */
+  public boolean hasRecordedValues(Call call) {
+    return evaluator.hasRecordedValues(call);
+  }
+
   Evaluation evaluateCall(Call call, TransactionView view) {
     Evaluation evaluation = evaluator.evaluate(call, view);
     if (!(evaluation instanceof Evaluation.Completed completed)) {

@@ -211,16 +211,17 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     if (transaction.forwardCount + transaction.parkCount > 0) {
       installBundle(transaction);
     }
-    // An ordered call is not forwarded, so that its attempt cannot outlive this term.
+    // An ordered call is not forwarded, so that its attempt cannot outlive this term. Nor is one
+    // whose run here drew a seed or read the clock, because its next run must see the same values.
+    boolean mustStayHere =
+        transaction.operation.isOrdered() || runner.hasRecordedValues(transaction.operation.call());
     KeyMatch match =
-        transaction.operation.isOrdered() || transaction.parkCount > MAX_PARKINGS_WITH_MATCH
+        mustStayHere || transaction.parkCount > MAX_PARKINGS_WITH_MATCH
             ? KeyMatch.NONE
             : selector.findMatch(footprint.getNames());
     int shard =
-        transaction.operation.isOrdered()
-            ? term.shard
-            : selector.selectCoordinator(transaction.footprint, match);
-    LinkMessage.Forward job = transaction.createJob(footprint.getNames());
+        mustStayHere ? term.shard : selector.selectCoordinator(transaction.footprint, match);
+    LinkMessage.Forward job = transaction.createJob(footprint.getNames(), mustStayHere);
     if (shard == term.shard) {
       waitQueue.changeState(
           transaction,

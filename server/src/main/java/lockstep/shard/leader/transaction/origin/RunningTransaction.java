@@ -101,7 +101,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   }
 
   /** Returns the message that gives the transaction to its next coordinator, on {@code names}. */
-  LinkMessage.Forward createJob(Footprint names) {
+  LinkMessage.Forward createJob(Footprint names, boolean mustStayHere) {
     List<DeliveryId> deliveries = operation.listAllDeliveries();
     return new LinkMessage.Forward(
         request,
@@ -110,7 +110,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
         names,
         turnChannels,
         operation.unadmittedPuts(),
-        isRetry || operation.isOrdered(),
+        isRetry || mustStayHere,
         !failsFast && !operation.areKeysPredicted(),
         maxGuessCount,
         names.deliveries().size() < deliveries.size() ? deliveries : List.of());
