@@ -190,9 +190,9 @@ final class PlantedBugs {
         new PlantedBug(
             "a retry gets a new sequence number, and so is not deduplicated",
             "client.session.ClientSession",
-            "window.getUnanswered().forEach(this::send);",
+            "window.listUnanswered().forEach(this::send);",
             """
-            for (Request request : window.getUnanswered()) {
+            for (Request request : window.listUnanswered()) {
               send(request);
               if (request.getOperation() instanceof Operation.Transact && !request.isAbandoned()) {
                 window.add(
