@@ -7,6 +7,7 @@
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
             [lockstep.async.handler-results :as handler-results]
+            [lockstep.async.topics :as topics]
             [lockstep.async.waiting]
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
             [lockstep.core.printing])
@@ -15,7 +16,7 @@
            [java.util.function Consumer Function]
            [lockstep.client LockstepClient]
            [lockstep.client.channel ChannelConsumer ConsumerOptions Delivery DeliveryHandler
-            FailureListener RemoteChannel]
+            FailureListener RemoteChannel RemoteTopic]
            [lockstep.client.consumer HandlerRun]
            [lockstep.handle ChannelHandle PutOptions Store]
            [lockstep.protocol ChannelStatistics ObjectName]))
@@ -24,6 +25,13 @@
 
 (defn- check-channel [channel]
   (check-argument (instance? ChannelHandle channel) "a channel from lsa/chan" channel))
+
+(defn- check-remote-channel [channel]
+  (check-argument (instance? RemoteChannel channel) "a channel from lsa/chan or lsa/subscribe" channel))
+
+(defn- check-topic-and-name [topic name]
+  (check-argument (instance? RemoteTopic topic) "a topic from lsa/topic" topic)
+  (check-argument (string? name) "a string as the subscription's name" name))
 
 (defn- open-remote-channel
   "LockstepClient/openChannel calls this, so that code that calls chan does not reach it and can ship."
@@ -81,7 +89,7 @@
 
   With the option :timeout-ms, it returns an empty vector if no value has arrived by then."
   [^RemoteChannel channel max-count & {:keys [timeout-ms] :as options}]
-  (check-channel channel)
+  (check-remote-channel channel)
   (check-argument (and (pos-int? max-count) (<= max-count RemoteChannel/MAX_BATCH_SIZE))
                   "a max-count from 1 to 4,096" max-count)
   (check-argument (every? #{:timeout-ms} (keys options)) "no option other than :timeout-ms" options)
@@ -104,7 +112,7 @@
 (defn ack-async!
   "Like ack!, but returns a CompletableFuture at once. Not available inside ls/dosync."
   [^RemoteChannel channel value]
-  (check-channel channel)
+  (check-remote-channel channel)
   (.acknowledgeAsync channel value))
 
 (defn nack!
@@ -115,7 +123,7 @@
   With the option :delay-ms, no taker gets the value for at least that long, while later values are
   delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days."
   [^RemoteChannel channel value & {:keys [delay-ms] :as options}]
-  (check-channel channel)
+  (check-remote-channel channel)
   (check-argument (every? #{:delay-ms} (keys options)) "no option other than :delay-ms" options)
   (if (nil? delay-ms)
     (.reject channel value)
@@ -126,11 +134,13 @@
   while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
   :lockstep/limit-exceeded if a server that is short of disk or heap refuses the put.
 
+  channel can be a topic. Such a put never waits for room, and cannot have a delay.
+
   Options:
     :delay-ms  the value joins the end of the queue after at least that long (at most 365 days)
     :key       values with an equal key are held one at a time, by all takers together, in the
                order in which they joined the queue. A key is a string, keyword, symbol, integer,
-               boolean, character, enum constant or UUID, or a collection of those"
+               boolean, character, enum constant, UUID or handle, or a collection of those"
   ([^ChannelHandle channel value]
    (check-channel channel)
    (.putInTransaction channel value))
@@ -151,7 +161,7 @@
   "Returns why consume gave up on the held dead letter value, or nil for any other value: a map of
   :error (the last exception), :attempts, and :channel (the name of the channel that it came from)."
   [^RemoteChannel channel value]
-  (check-channel channel)
+  (check-remote-channel channel)
   (when-let [failure (.getFailure (.getDelivery channel value))]
     {:error (.error failure)
      :attempts (long (.attemptCount failure))
@@ -160,7 +170,7 @@
 (defn delivery-count
   "Returns how many times the held value has been delivered, starting at 1."
   [^RemoteChannel channel value]
-  (check-channel channel)
+  (check-remote-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
 
 (defn- convert-statistics [^ChannelStatistics statistics]
@@ -178,20 +188,20 @@
     :takers         clients that wait on a take or hold a value
     :oldest-age-ms  the time since the oldest buffered value joined the queue, or 0"
   [^RemoteChannel channel]
-  (check-channel channel)
+  (check-remote-channel channel)
   (.readStatistics channel (reify Function (apply [_ statistics] (convert-statistics statistics)))))
 
 (defn delete!
   "Removes channel with all its values. It then behaves as a closed channel until it is created again."
   [^RemoteChannel channel]
-  (check-channel channel)
+  (check-remote-channel channel)
   (.delete channel))
 
 (defn auto-ack
   "Returns a port for the same channel that acknowledges each value as it is taken, for pipe, mult,
   into and the like. A crash can lose a value that was taken this way."
   [^RemoteChannel channel]
-  (check-channel channel)
+  (check-remote-channel channel)
   (.withAutoAck channel))
 
 (defn deliveries
@@ -200,7 +210,7 @@
   also for a value without an identity of its own, such as a keyword or a boolean. A stored copy of
   the port yields plain values."
   [^RemoteChannel channel]
-  (check-channel channel)
+  (check-remote-channel channel)
   (.withDeliveries channel))
 
 (defn- wrap-handler
@@ -271,9 +281,47 @@
                      uncaught exception handler)
     :thread-factory  a ThreadFactory for the handlers, such as (.factory (Thread/ofVirtual))"
   ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
-  (check-channel channel)
+  (check-remote-channel channel)
   (check-argument (ifn? handler) "a function as the handler" handler)
   (let [given (into {} (remove (comp nil? val)) options)]
     (.consume channel
               (wrap-handler #(handler (.toPortValue ^Delivery %)))
               (reduce-kv set-option ConsumerOptions/DEFAULTS given))))
+
+(defn topic
+  "Creates the topic unless it exists, and returns it. Each subscription gets every value that put!
+  puts on it. The backlog is on the servers' disks, so a slow subscriber delays no producer.
+
+  Options, which must match those of an existing topic:
+    :partitions    1 to 256 (default: the number of shards). The key of a put selects one
+    :retention-ms  how long acknowledged values stay while there is room (default: a day)
+    :max-bytes     deletes the oldest values above this size, even if a subscription needs them. Its
+                   takes then throw :lockstep/lagged until seek!"
+  ^RemoteTopic [^LockstepClient client name & {:as options}]
+  (check-client-and-name client name)
+  (.openTopic (.getChannels client) name (topics/convert-options options)))
+
+(defn subscribe
+  "Creates the durable subscription name of topic unless it exists, and returns it as a channel that
+  accepts no puts. Its takers share its values. Those with an equal key are held one at a time, in
+  the order of their commits.
+
+  The option :from is :earliest (the default), :latest or an instant. An existing subscription keeps
+  its position."
+  ^RemoteChannel [^RemoteTopic topic name & {:as options}]
+  (check-topic-and-name topic name)
+  (.subscribe topic name (topics/convert-start options)))
+
+(defn seek!
+  "Continues subscription from position: :earliest, :latest, or an instant, which selects the values
+  that were put from then on. Revokes the deliveries that are held. Returns nil."
+  [^RemoteChannel subscription position]
+  (check-remote-channel subscription)
+  (.seek subscription (topics/convert-position position)))
+
+(defn unsubscribe!
+  "Removes the subscription name of topic, so that topic keeps no values for it. Its takes then
+  return nil, as on a deleted channel. Returns nil."
+  [^RemoteTopic topic name]
+  (check-topic-and-name topic name)
+  (.unsubscribe topic name))

@@ -72,7 +72,7 @@
         :suspended nil))
     (or (nil? box) (= :suspended @state))))
 
-(defn- create-clause [clause lock-id finish]
+(defn- create-clause [clause source lock-id finish]
   (let [port (get-port clause)
         port-callback (reify PortCallback
                         (handleResult [_ value] (finish [value port]))
@@ -90,7 +90,13 @@
                                false)
 
            (vector? clause) (ChannelPort/startPutClause port selection (clause 1) port-callback)
-           :else (ChannelPort/startTakeClause port selection port-callback #(finish ::restart))))))))
+           :else (ChannelPort/startTakeClause port source selection port-callback #(finish ::restart))))))))
+
+(defn- create-clauses
+  "A take from a subscription is one clause for each partition."
+  [clause lock-id finish]
+  (for [source (if (instance? RemoteChannel clause) (ChannelPort/listSources clause) [nil])]
+    (create-clause clause source lock-id finish)))
 
 (defn start-alts
   "Starts an alts!, and returns its Selection. executor continues it after each round trip, and
@@ -102,7 +108,7 @@
     (when (instance? RemoteChannel (get-port clause))
       (LocalTransaction/checkClusterAccess (get-port clause))))
   (let [lock-id (.decrementAndGet last-lock-id)]
-    (doto (Selection. (mapv #(create-clause % lock-id finish)
+    (doto (Selection. (into [] (mapcat #(create-clauses % lock-id finish))
                             (if (:priority options) clauses (shuffle (vec clauses))))
                       (cond
                         (contains? options :default) Selection$Mode/DEFAULT

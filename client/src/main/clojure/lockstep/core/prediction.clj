@@ -8,7 +8,7 @@
 
   A scope has `:environment` (the macro's &env), `:predictors` (for each local that the body binds,
   its predictor or nil), `:conditional?`, `:hoistable` (see `expand-transaction`) and `:findings`."
-  (:import (lockstep.handle Prediction)))
+  (:import (lockstep.handle Prediction Prediction$Put)))
 
 (set! *warn-on-reflection* true)
 
@@ -143,9 +143,16 @@
 
 (defn- record-put!
   "A reservation waits while the channel is full, so only a certain put is predicted."
-  [scope [head channel]]
-  (when (and (= 'lockstep.async/put! (resolve-name scope head)) (not (:conditional? scope)))
-    (some->> (find-predictor scope channel) (record-finding! scope :puts))))
+  [scope [head channel _ & options]]
+  (when-let [target (and (= 'lockstep.async/put! (resolve-name scope head)) (find-predictor scope channel))]
+    (let [key-form (if (map? (first options))
+                     (:key (first options))
+                     (some (fn [[option form]] (when (= :key option) form)) (partition 2 options)))
+          key-predictor (find-predictor scope key-form)
+          certain? (not (:conditional? scope))]
+      (cond
+        key-predictor (record-finding! scope :puts `(Prediction$Put. (identity ~target) (identity ~key-predictor) ~certain?))
+        certain? (record-finding! scope :puts target)))))
 
 (defn- walk-list [scope [head & arguments :as form]]
   (let [head-name (if (special-symbol? head) head (resolve-name scope head))

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.CallEncoder;
 import lockstep.function.CallerOutputs;
 import lockstep.function.CapturedCall;
 import lockstep.function.verifier.BundleVerifier;
 import lockstep.function.verifier.VerificationException;
+import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
 import lockstep.handle.LockstepException;
@@ -176,7 +178,7 @@ final class Calls {
     Object store = value;
     if (value instanceof ReferenceHandle<?> handle) {
       store = handle.getStore();
-    } else if (value instanceof RemoteChannel<?> channel) {
+    } else if (value instanceof ChannelHandle channel) {
       store = channel.getStore();
     }
     return store instanceof LockstepClient client ? client : null;
@@ -187,7 +189,7 @@ final class Calls {
    */
   static @Nullable LockstepClient selectClient(CapturedCall call) {
     for (Handle handle : call.handles()) {
-      if (handle instanceof RemoteChannel) {
+      if (handle instanceof RemoteChannel || handle instanceof RemoteTopic) {
         return findClient(handle);
       }
     }

@@ -359,7 +359,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     public Handle resolveHandle(ObjectKind kind, ObjectName name) {
       return switch (kind) {
         case ATOM, REF -> createHandle(kind, name);
-        case CHANNEL -> channels.getChannel(name);
+        case CHANNEL -> channels.getHandle(name);
       };
     }
 

@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import lockstep.client.channel.HandlerContext;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.function.CapturedCall;
+import lockstep.handle.LockstepException;
 import lockstep.handle.Prediction;
 import lockstep.handle.Procedure;
+import lockstep.handle.PutOptions;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.ObjectName;
@@ -115,8 +118,27 @@ final class TransactionRequest implements ResultHandler {
 
   private List<ObjectName> getPutChannels() {
     List<ObjectName> putChannels = new ArrayList<>();
-    addNames(prediction.putChannels(), RemoteChannel.class, putChannels);
+    List<?> puts = prediction.putChannels();
+    for (int index = 0; index < puts.size() && putChannels.size() < MAX_PREDICTED_KEYS; index++) {
+      ObjectName name = findPutName(puts.get(index));
+      if (name != null && !putChannels.contains(name)) {
+        putChannels.add(name);
+      }
+    }
     return putChannels;
+  }
+
+  private static @Nullable ObjectName findPutName(@Nullable Object predicted) {
+    if (!(predicted instanceof Prediction.Put put)) {
+      return predicted instanceof RemoteChannel<?> channel ? channel.getName() : null;
+    } else if (put.target() instanceof RemoteTopic<?> topic && put.key() != null) {
+      try {
+        return topic.createKeyName(PutOptions.DEFAULTS.withKey(put.key()));
+      } catch (IllegalArgumentException | LockstepException invalidKey) {
+        return null; // The body throws the same exception if it gets this far.
+      }
+    }
+    return put.isCertain() ? findPutName(put.target()) : null;
   }
 
   @Override

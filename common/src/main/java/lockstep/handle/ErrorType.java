@@ -20,6 +20,7 @@ public enum ErrorType {
   DELIVERY_REVOKED("delivery-revoked", "conflict"),
 
   /** A watch may have missed commits. Only the uncaught exception handler receives this. */
+  LAGGED("lagged", "conflict"),
   WATCH_SKIPPED("watch-skipped", "busy");
 
   private final String keywordName;

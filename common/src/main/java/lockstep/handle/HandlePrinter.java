@@ -6,6 +6,7 @@ import clojure.lang.Util;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Locale;
+import lockstep.protocol.TopicName;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,9 @@ public final class HandlePrinter extends AFn {
   @Override
   public @Nullable Object invoke(Object value, Object writer) {
     Handle handle = (Handle) value;
-    String kind = handle.getKind().name().toLowerCase(Locale.ROOT);
+    Enum<?> topicKind = TopicName.findKind(handle.getName());
+    String kind =
+        (topicKind != null ? topicKind : handle.getKind()).name().toLowerCase(Locale.ROOT);
     try {
       ((Writer) writer).write("#lockstep/" + kind + " ");
     } catch (IOException e) {

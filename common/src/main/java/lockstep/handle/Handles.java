@@ -12,6 +12,7 @@ import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
+import lockstep.protocol.TopicName;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public final class Handles {
   }
 
   public static String describe(ObjectKind kind, ObjectName name) {
+    if (name.isTopicName()) {
+      return TopicName.describe(name);
+    }
     return kind.name().toLowerCase(Locale.ROOT) + " \"" + name + '"';
   }
 

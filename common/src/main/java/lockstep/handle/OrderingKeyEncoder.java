@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import lockstep.protocol.Envelope;
+import lockstep.value.Handle;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class OrderingKeyEncoder {
   private static final int SET_TAG = 2;
   private static final int MAP_TAG = 3;
   private static final int END_TAG = 4;
+  private static final int HANDLE_TAG = 5;
 
   private final Function<@Nullable Object, byte[]> scalarEncoder;
   private int byteCount;
@@ -43,6 +45,13 @@ final class OrderingKeyEncoder {
       return encodeElements(MAP_TAG, map.entrySet());
     } else if (key instanceof Map.Entry<?, ?> entry) {
       return encodeElements(LIST_TAG, Arrays.asList(entry.getKey(), entry.getValue()));
+    } else if (key instanceof Handle handle) {
+      WireWriter writer = new WireWriter(Long.BYTES + handle.getName().getBytes().length);
+      writer.writeByte(HANDLE_TAG);
+      writer.writeByte(handle.getKind().ordinal());
+      writer.writeBytes(handle.getName().getBytes());
+      countBytes(writer.size());
+      return writer.toByteArray();
     }
     byte[] scalar = scalarEncoder.apply(normalizeScalar(key));
     countBytes(1 + scalar.length);
@@ -91,7 +100,7 @@ final class OrderingKeyEncoder {
     throw new IllegalArgumentException(
         "an ordering key cannot contain a "
             + key.getClass().getName()
-            + "; use strings, keywords, integers or UUIDs, or a collection of those");
+            + "; use strings, keywords, integers, UUIDs or handles, or a collection of those");
   }
 
   private void countBytes(int count) {

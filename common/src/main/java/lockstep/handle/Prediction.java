@@ -21,10 +21,19 @@ import org.jspecify.annotations.Nullable;
  * no application code, never throw, and return either what the body would compute or null.
  *
  * @param keys atoms and refs; other elements are ignored
- * @param putChannels the channels that the body puts on; other elements are ignored
+ * @param putChannels the channels that the body puts on, and {@link Put}s; other elements are
+ *     ignored
  */
 public record Prediction(List<?> keys, List<?> putChannels) {
   public static final Prediction EMPTY = new Prediction(List.of(), List.of());
+
+  /**
+   * A put with an ordering {@code key} on a channel or a topic.
+   *
+   * @param isCertain false if the body may skip it. Only a put on a topic is then predicted, since
+   *     that never waits for room
+   */
+  public record Put(@Nullable Object target, @Nullable Object key, boolean isCertain) {}
 
   /** Predicts {@code (get collection key)}. */
   public static @Nullable Object lookUp(@Nullable Object collection, @Nullable Object key) {

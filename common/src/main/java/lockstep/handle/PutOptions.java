@@ -4,8 +4,12 @@ import clojure.lang.Keyword;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import lockstep.protocol.Envelope;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.TopicName;
+import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,14 +60,15 @@ public record PutOptions(Duration delay, @Nullable Object key, byte @Nullable []
   }
 
   /**
-   * A key is a string, keyword, symbol, integer, UUID, boolean, character or enum constant, or a
-   * list, set or map of those.
+   * A key is a string, keyword, symbol, integer, UUID, boolean, character, enum constant or handle,
+   * or a list, set or map of those.
    */
   public PutOptions withKey(@Nullable Object newKey) {
     return new PutOptions(delay, newKey, failure);
   }
 
   /** Returns the encoded {@code value} with these options. {@code encoder} is the value codec. */
+  @SuppressWarnings("NullAway") // It misses @Nullable on the array parameters of compiled classes.
   public byte[] wrapValue(byte[] value, Function<@Nullable Object, byte[]> encoder) {
     byte[] wrapped =
         new Envelope(
@@ -72,6 +77,27 @@ public record PutOptions(Duration delay, @Nullable Object key, byte @Nullable []
                 null)
             .wrapValue(value);
     return failure == null ? wrapped : Envelope.replaceFailure(wrapped, failure);
+  }
+
+  /**
+   * Returns the name that a put on the handle {@code topic} uses.
+   *
+   * @param keylessHash selects the partition of a value without a key
+   */
+  public ObjectName createKeyName(
+      ObjectName topic, Function<@Nullable Object, byte[]> encoder, LongSupplier keylessHash) {
+    if (!delay.isZero()) {
+      throw new IllegalArgumentException(
+          "a put on "
+              + TopicName.describe(topic)
+              + " cannot have :delay-ms; put on a channel instead");
+    } else if (key instanceof Handle handle) {
+      return TopicName.createKeyName(topic, TopicName.computeKeyHash(handle.getName()));
+    } else if (key == null) {
+      return TopicName.createKeyName(topic, keylessHash.getAsLong());
+    }
+    byte[] bytes = new OrderingKeyEncoder(encoder).encodeKey(key);
+    return TopicName.createKeyName(topic, ObjectName.computeHash(bytes, 0, bytes.length));
   }
 
   public boolean isDefault() {

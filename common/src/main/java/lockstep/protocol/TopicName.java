@@ -84,6 +84,16 @@ public record TopicName(
     return ordinal < KINDS.length && getTopicEnd(bytes) <= bytes.length ? KINDS[ordinal] : null;
   }
 
+  /** Returns whether {@code name} is that of the handle of a topic. */
+  public static boolean isTopic(ObjectName name) {
+    return findKind(name) == Kind.TOPIC;
+  }
+
+  /** Returns whether {@code name} is that of the handle of a subscription. */
+  public static boolean isSubscription(ObjectName name) {
+    return findKind(name) == Kind.SUBSCRIPTION;
+  }
+
   /** Returns null unless {@code name} is one that this class creates. A key loses its hash. */
   public static @Nullable TopicName parse(ObjectName name) {
     Kind kind = findKind(name);
@@ -120,6 +130,12 @@ public record TopicName(
 
   public TopicName toSubscription(String name) {
     return new TopicName(Kind.SUBSCRIPTION, topic, partitionCount, 0, name);
+  }
+
+  public List<ObjectName> listPartitions() {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(index -> toPartition(index).toObjectName())
+        .toList();
   }
 
   /** Returns the feed of this subscription on each partition. */
@@ -167,7 +183,7 @@ public record TopicName(
 
   /** Returns whether a take from the handle named {@code handle} can use {@code channel}. */
   public static boolean isSource(ObjectName channel, ObjectName handle) {
-    if (findKind(handle) != Kind.SUBSCRIPTION) {
+    if (!isSubscription(handle)) {
       return channel.equals(handle);
     }
     byte[] feed = channel.getBytes();

@@ -58,7 +58,11 @@ public sealed interface TopicRequest {
   @Tag(3)
   record Seek(long startMillis) implements TopicRequest {}
 
-  /** Removes a descriptor, a partition with its values and feeds, or a feed, if it exists. */
+  /** Removes a partition with its values and feeds, or a feed, if it exists. */
   @Tag(4)
   record Delete() implements TopicRequest {}
+
+  /** Removes a descriptor, unless it is that of a later topic with another partition count. */
+  @Tag(5)
+  record DeleteDescriptor(int partitionCount) implements TopicRequest {}
 }

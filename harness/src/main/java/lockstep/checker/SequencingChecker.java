@@ -252,6 +252,10 @@ public final class SequencingChecker {
   }
 
   private void checkChannelOrder(ObjectName channel, Map<Long, ByteBuffer> values) {
+    if (channel.isTopicName()) {
+      // A partition orders only the puts of one key, which TopicChecker checks.
+      return;
+    }
     long lastPosition = 0;
     for (ByteBuffer value : values.values()) {
       long position = putPositions.getOrDefault(value, lastPosition);

@@ -425,6 +425,41 @@ final class PlantedBugs {
             "backup.decisions().prepareRestore(state);",
             ""),
         new PlantedBug(
+            "retention ignores the values in a window",
+            "shard.topic.Feed",
+            "return window == null || window.countAllValues() == 0",
+            "return true"),
+        new PlantedBug(
+            "a poll does not wait for values that are in a file",
+            "shard.leader.topic.Feeder",
+            "return feed.needsRefill() && !",
+            "return feed.findNextRange() == null && feed.needsRefill() && !"),
+        new PlantedBug(
+            "a read from before a seek is fed",
+            "shard.leader.topic.Feeder",
+            "window.equals(feed.getWindow());",
+            "feed.getWindow() != null;"),
+        new PlantedBug(
+            "a size limit leaves a silent gap",
+            "shard.topic.Feed",
+            "droppedCount = window.countAllValues();",
+            "seek(0); if (window != null) { return; }"),
+        new PlantedBug(
+            "blocks of uncommitted entries are written",
+            "replica.topic.ReplicaSegments",
+            "uncommittedSteps.element().index() <= commitIndex",
+            "true"),
+        new PlantedBug(
+            "a snapshot is published without its segments",
+            "replica.transfer.SnapshotFetch",
+            "requireNonNull(header).manifest()",
+            "lockstep.storage.SegmentManifest.EMPTY"),
+        new PlantedBug(
+            "a replay writes no blocks",
+            "replica.state.ReplicaState",
+            "segments.writeReplayedBlocks(loaded.takeSealedBlocks());",
+            "loaded.takeSealedBlocks();"),
+        new PlantedBug(
             "an interrupted restore cannot be repeated",
             "recovery.ClusterRestore",
             "if (admin.hasCluster()) {",

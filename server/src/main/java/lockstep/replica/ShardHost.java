@@ -190,6 +190,7 @@ public final class ShardHost {
 
     } else if (message instanceof ReplicaMessage.SnapshotRequest request) {
       snapshotSender.handleRequest(sourceNodeId, request);
+      replica.getSegments().handleTransfer();
     } else if (message instanceof ReplicaMessage.SnapshotChunk chunk) {
       replica.getCheckpointer().handleChunk(chunk);
     } else if (message instanceof ReplicaMessage.BlockRequest request) {

@@ -58,7 +58,10 @@ public record TopicBlock(
         return null;
       }
       byte[] bytes = Arrays.copyOf(header, readLength(Arrays.copyOf(header, HEADER_BYTES)));
-      input.readNBytes(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      int bodyBytes = input.readNBytes(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      if (header.length + bodyBytes < bytes.length) {
+        throw new DamagedStorageException("a block of a topic is truncated");
+      }
       return verify(bytes);
     }
 

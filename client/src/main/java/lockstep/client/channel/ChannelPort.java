@@ -1,15 +1,18 @@
 package lockstep.client.channel;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.Selection;
+import lockstep.client.core.TakeHandler;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.handle.PutOptions;
+import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +146,11 @@ public final class ChannelPort {
    * calls {@code callback}, or {@code restart} for a value that cannot be decoded.
    */
   public static boolean startTakeClause(
-      RemoteChannel<?> channel, Selection selection, PortCallback callback, Runnable restart) {
+      RemoteChannel<?> channel,
+      ObjectName source,
+      Selection selection,
+      PortCallback callback,
+      Runnable restart) {
     Channels channels = channel.channels;
     ClientMemoryBudget.Share memory = channel.getDeliveryBudget();
     Consumer<TakeOutcome> receiver =
@@ -153,9 +160,44 @@ public final class ChannelPort {
         };
     return channels.core.startTakeClause(
         selection,
-        channel.getName(),
+        source,
         channels.runtime.getTimeoutNanos(),
-        TakeOutcome.createHandler(receiver));
+        TakeOutcome.createHandler(
+            source.isTopicName()
+                ? checkEndOfFeed(
+                    channel, source, receiver, () -> selection.getExecutor().execute(restart))
+                : receiver));
+  }
+
+  /** Returns the channels that a take clause on {@code channel} needs one clause each for. */
+  public static List<ObjectName> listSources(RemoteChannel<?> channel) {
+    return channel.channels.core.listSources(channel.getName());
+  }
+
+  /** The channel of a feed also ends at a seek, and if its subscription has missed values. */
+  private static Consumer<TakeOutcome> checkEndOfFeed(
+      RemoteChannel<?> subscription,
+      ObjectName feed,
+      Consumer<TakeOutcome> receiver,
+      Runnable restart) {
+    Channels channels = subscription.channels;
+    TakeHandler check =
+        TakeOutcome.createHandler(
+            outcome -> {
+              if (outcome instanceof TakeOutcome.Empty) {
+                restart.run();
+              } else {
+                receiver.accept(outcome);
+              }
+            });
+    return outcome -> {
+      if (outcome instanceof TakeOutcome.Drained) {
+        channels.core.checkFeed(
+            subscription.getName(), feed, channels.runtime.getTimeoutNanos(), check);
+      } else {
+        receiver.accept(outcome);
+      }
+    };
   }
 
   /** Implements {@link Selection.Clause#checkEmptiness} for a take. */

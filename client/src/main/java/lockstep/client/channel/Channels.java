@@ -8,10 +8,12 @@ import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.function.CallEncoder;
+import lockstep.handle.ChannelHandle;
 import lockstep.handle.Store;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TimeToLive;
+import lockstep.protocol.TopicName;
 import org.jspecify.annotations.Nullable;
 
 /** The channels of one client, and the state that all their handles share. Thread-safe. */
@@ -71,6 +73,21 @@ public final class Channels {
       RemoteChannel<T> channel, @Nullable ChannelBuffer buffer, @Nullable Duration ttl) {
     channel.create(buffer, TimeToLive.of(ttl));
     return channel;
+  }
+
+  /** Returns the handle of a channel, a subscription or a topic, with no I/O. */
+  public ChannelHandle getHandle(ObjectName name) {
+    return TopicName.isTopic(name) ? new RemoteTopic<>(this, name) : getChannel(name);
+  }
+
+  /**
+   * Creates the topic unless it exists.
+   *
+   * @throws LockstepException {@code FUNCTION_REJECTED} if it exists with other settings than those
+   *     that {@code options} states
+   */
+  public <T> RemoteTopic<T> openTopic(String name, TopicOptions options) {
+    return RemoteTopic.openTopic(this, name, options);
   }
 
   HeldDeliveries getHeldDeliveries() {

@@ -21,6 +21,7 @@ import lockstep.client.session.ClientSession;
 import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
+import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
 import lockstep.handle.Store;
@@ -33,6 +34,8 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
+import lockstep.protocol.TopicName;
+import lockstep.protocol.TopicRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,7 +212,28 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return execute(
         new Operation.GetStatistics(name),
         "reading the statistics of ",
-        result -> converter.apply(((Result.Statistics) result).statistics()));
+        result -> {
+          if (result instanceof Result.Lagged lagged) {
+            throw new LaggedException("reading the statistics of " + this, lagged.missedCount());
+          }
+          return converter.apply(((Result.Statistics) result).statistics());
+        });
+  }
+
+  /**
+   * Continues this subscription at {@code start}, and revokes the deliveries that are held.
+   *
+   * @throws IllegalArgumentException if this is a plain channel
+   */
+  public void seek(StartPosition start) {
+    if (!TopicName.isSubscription(name)) {
+      throw new IllegalArgumentException(
+          this + " is no subscription of a topic, so it cannot seek");
+    }
+    execute(
+        new Operation.UseTopic(name, new TopicRequest.Seek(start.epochMillis())),
+        "seeking ",
+        Delivery::ignoreResult);
   }
 
   /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
@@ -443,7 +467,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * Returns whether {@code lease} is of this channel. Any client of the cluster may have taken it.
    */
   public boolean isSourceOf(DeliveryLease lease) {
-    return name.equals(lease.getId().channel())
+    return TopicName.isSource(lease.getId().channel(), name)
         && lease.getDetails().clusterId() == channels.core.getClusterId();
   }
 

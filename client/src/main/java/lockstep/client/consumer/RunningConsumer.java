@@ -401,7 +401,8 @@ public final class RunningConsumer implements ChannelConsumer {
           return;
         }
         reportError(ClientRuntime.createException(failure, "consuming " + source));
-        if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
+        if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED
+            || failure.kind() == RequestFailure.Kind.LAGGED) {
           isPaused = true;
           runtime.getCore().schedule(BUDGET_PAUSE_NANOS, RunningConsumer.this::endPause);
         } else {

@@ -21,6 +21,7 @@ import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.TopicName;
 import lockstep.transport.Address;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
@@ -51,6 +52,7 @@ public final class ClientCore {
   private final ClientScheduler scheduler;
   private final CommandQueue commands;
   private final Router router;
+  private final SubscriptionReaders subscriptions;
 
   /** Commands that wait for the shard count. */
   private final ArrayDeque<ClientCommand> earlyCommands = new ArrayDeque<>();
@@ -77,6 +79,7 @@ public final class ClientCore {
     this.scheduler = new ClientScheduler(loop, this::scanDeadlines);
     this.commands = new CommandQueue(scheduler, budget, this::startCommand);
     this.router = new Router(commands, network, seeds, random, this::handleProgress);
+    this.subscriptions = new SubscriptionReaders(this, commands, router);
   }
 
   /**
@@ -118,6 +121,9 @@ public final class ClientCore {
    */
   public Cancellable submit(
       Operation operation, byte @Nullable [] bundle, long timeoutNanos, ResultHandler handler) {
+    if (FanOut.isNeeded(operation)) {
+      return new FanOut(this, (Operation.ChannelOperation) operation, timeoutNanos, handler);
+    }
     Request request = createRequest(operation, bundle, timeoutNanos, handler);
     String excess = describeExcess(operation, bundle);
     if (excess != null) {
@@ -189,6 +195,9 @@ public final class ClientCore {
    * cancellation waits for the shard if the take was sent, and the take may get a value instead.
    */
   public Cancellable take(ObjectName channel, TakeHandler handler) {
+    if (TopicName.isSubscription(channel)) {
+      return subscriptions.startTake(channel, handler);
+    }
     return startTake(new Take(commands, channel, /* precedesTransactions= */ true, handler));
   }
 
@@ -196,7 +205,10 @@ public final class ClientCore {
    * Opens a window of size 0. The put of a later transaction can pass its demand: the application
    * does not know when a consumer takes.
    */
-  public DeliveryWindow openWindow(ObjectName channel, WindowHandler handler) {
+  public ConsumerWindow openWindow(ObjectName channel, WindowHandler handler) {
+    if (TopicName.isSubscription(channel)) {
+      return subscriptions.openWindow(channel, handler);
+    }
     DeliveryWindow window = new DeliveryWindow(commands, channel, handler);
     commands.addCharged(window, commands.budget.requests.forHolder(channel), 0);
     return window;
@@ -209,6 +221,11 @@ public final class ClientCore {
 
   /** Takes one value if the channel has one. After an unknown outcome, any value is redelivered. */
   public void poll(ObjectName channel, long timeoutNanos, TakeHandler handler) {
+    if (TopicName.isSubscription(channel)) {
+      new SubscriptionPoll(this, channel, listSources(channel), timeoutNanos, handler)
+          .pollNextFeed();
+      return;
+    }
     commands.addTake(new Poll(commands, channel, timeoutNanos, handler), channel);
   }
 
@@ -217,6 +234,20 @@ public final class ClientCore {
     EmptinessCheck check = new EmptinessCheck(commands, channel);
     commands.addBounded(check, channel, 0);
     return check.isEmpty;
+  }
+
+  /** Returns the channels that a take from {@code handle} can use, in the order to try them. */
+  public List<ObjectName> listSources(ObjectName handle) {
+    return TopicName.isSubscription(handle) ? subscriptions.listFeeds(handle) : List.of(handle);
+  }
+
+  /**
+   * Tells {@code handler} what the end of {@code feed}, a source of {@code subscription}, means for
+   * a take. {@link TakeHandler#handleEmpty} means that it should start again.
+   */
+  public void checkFeed(
+      ObjectName subscription, ObjectName feed, long timeoutNanos, TakeHandler handler) {
+    SubscriptionCheck.checkFeed(this, subscription, feed, timeoutNanos, handler);
   }
 
   /**
@@ -348,6 +379,7 @@ public final class ClientCore {
       earlyCommands.remove().fail(CLOSED);
     }
     connected.completeExceptionally(new ConnectException(CLOSED.message()));
+    subscriptions.failAll(CLOSED);
     router.startClosing(CLOSED);
     loop.schedule(CLOSE_TIMEOUT_NANOS, this::finishClosing);
     handleProgress();

@@ -14,6 +14,7 @@ import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.handle.ErrorType;
+import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
@@ -247,6 +248,8 @@ public final class ClientRuntime {
     String message = subject + " failed with no effect: " + failure.message();
     if (failure.kind() == RequestFailure.Kind.SHARD_UNREACHABLE) {
       return new ShardUnreachableException(message);
+    } else if (failure.kind() == RequestFailure.Kind.LAGGED) {
+      return new LaggedException(subject, failure.missedCount());
     }
     ErrorType type =
         failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED

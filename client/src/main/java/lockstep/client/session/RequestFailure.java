@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param resolution present exactly for {@code OUTCOME_UNKNOWN}. It completes on the event loop
  *     with the request's result or {@link Result.NotApplied} once the shard answers, and
  *     exceptionally if the session ends first.
+ * @param missedCount for {@code LAGGED}, the values that the subscription has missed
  */
 public record RequestFailure(
-    Kind kind, String message, @Nullable CompletableFuture<Result> resolution) {
+    Kind kind, String message, @Nullable CompletableFuture<Result> resolution, long missedCount) {
   public static final RequestFailure CLIENT_CLOSED = createUnavailable("the client is closed");
 
   /** Whether the request may have taken effect. */
@@ -27,7 +28,17 @@ public record RequestFailure(
     SHARD_UNREACHABLE,
     /** Definitely not applied: the servers keep refusing this client, so waiting is futile. */
     CLIENT_REFUSED,
+    /** A take found that its subscription has missed values. */
+    LAGGED,
     OUTCOME_UNKNOWN
+  }
+
+  public RequestFailure(Kind kind, String message, @Nullable CompletableFuture<Result> resolution) {
+    this(kind, message, resolution, 0);
+  }
+
+  public static RequestFailure createLagged(long missedCount) {
+    return new RequestFailure(Kind.LAGGED, "the subscription has missed values", null, missedCount);
   }
 
   public static RequestFailure createUnavailable(String message) {

@@ -53,6 +53,7 @@ final class BackupClient {
   private final List<Address> addresses;
   private final WorkloadProfile profile;
   private final HistoryRecorder history;
+  private final @Nullable TopicWorkload topics;
   private boolean isStopped;
   private @Nullable CapturedBackup lastBackup;
 
@@ -61,7 +62,9 @@ final class BackupClient {
       SimulatedNetwork simulatedNetwork,
       List<Address> addresses,
       WorkloadProfile profile,
-      HistoryRecorder history) {
+      HistoryRecorder history,
+      @Nullable TopicWorkload topics) {
+    this.topics = topics;
     this.scheduler = scheduler;
     this.addresses = addresses;
     this.profile = profile;
@@ -230,7 +233,8 @@ final class BackupClient {
               captureTime,
               accesses.stream().map(HistoryEvent.Access::version).toList(),
               profile,
-              history);
+              history,
+              topics);
     }
 
     private void checkOutboxes(ShardState source) {

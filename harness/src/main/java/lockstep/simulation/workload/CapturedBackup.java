@@ -14,6 +14,7 @@ import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.recovery.BackupFile;
 import lockstep.storage.BackupArchive;
+import org.jspecify.annotations.Nullable;
 
 /** A complete backup, and what the history says about its content. */
 public final class CapturedBackup {
@@ -25,6 +26,7 @@ public final class CapturedBackup {
   private final long startTime;
   private final long captureTime;
   private final HistoryRecorder history;
+  private final @Nullable TopicWorkload topics;
 
   CapturedBackup(
       List<byte[]> snapshots,
@@ -32,13 +34,22 @@ public final class CapturedBackup {
       long captureTime,
       List<HistoryEvent.Version> versions,
       WorkloadProfile profile,
-      HistoryRecorder history) {
+      HistoryRecorder history,
+      @Nullable TopicWorkload topics) {
+    this.topics = topics;
     this.snapshots = snapshots;
     this.startTime = startTime;
     this.captureTime = captureTime;
     this.versions = versions;
     this.profile = profile;
     this.history = history;
+  }
+
+  /** Drains, checks and deletes the topics of the restored cluster of {@code client}. */
+  void checkTopics(SimulatedClient client, long timeout) {
+    if (topics != null) {
+      topics.checkRestore(client, startTime, captureTime, timeout);
+    }
   }
 
   public int getShardCount() {

@@ -14,7 +14,7 @@ import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.ViolationException;
 import lockstep.client.core.ClientCore;
-import lockstep.client.core.DeliveryWindow;
+import lockstep.client.core.ConsumerWindow;
 import lockstep.client.core.PutReservation;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.core.TakerEpoch;
@@ -439,7 +439,7 @@ final class ChannelActions {
   private final class Window implements WindowHandler {
     private final long id = context.history.takeId();
     private final Take take;
-    private final DeliveryWindow window;
+    private final ConsumerWindow window;
     private boolean isClosed;
 
     Window(Channel channel) {

@@ -64,6 +64,7 @@ public final class RestoreCheck {
     backup.profile.keys.forEach(key -> objects.readObject(key, key.name()));
     waitForOperations(timeout);
     backup.versions.forEach(this::checkVersions);
+    backup.checkTopics(client, timeout);
   }
 
   /** Starts to take and acknowledge every value of the backup's channels. */

@@ -28,6 +28,7 @@ public final class SimulatedWorkload {
   private final long progressTimeout;
   private final WorkloadProfile profile;
   private final HistoryRecorder history;
+  private final @Nullable TopicWorkload topics;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private @Nullable BackupClient backups;
   private long commonFaultEndTime;
@@ -49,6 +50,7 @@ public final class SimulatedWorkload {
     this.progressTimeout = progressTimeout;
     profile = new WorkloadProfile(scheduler, generation);
     history = new HistoryRecorder(scheduler, generation);
+    topics = TopicWorkload.drawWorkload(scheduler, generation, progressTimeout);
     scheduler.trace("workload", profile);
   }
 
@@ -112,13 +114,15 @@ public final class SimulatedWorkload {
     SimulatedClient first = createClient();
     profile.channels.forEach(first.channels::createChannel);
     waitForOperations();
-    first.scheduleBursts();
-    first.lifecycle.scheduleActions();
+    if (topics != null) {
+      topics.createTopics(first);
+    }
+    startActions(first);
     for (int count = 1; count < profile.clientCount; count++) {
       addClient();
     }
     if (scheduler.drawBoolean(0.3)) {
-      backups = new BackupClient(scheduler, network, serverAddresses, profile, history);
+      backups = new BackupClient(scheduler, network, serverAddresses, profile, history, topics);
       backups.startBackup();
     }
   }
@@ -130,9 +134,16 @@ public final class SimulatedWorkload {
 
   public SimulatedClient addClient() {
     SimulatedClient client = createClient();
+    startActions(client);
+    return client;
+  }
+
+  private void startActions(SimulatedClient client) {
     client.scheduleBursts();
     client.lifecycle.scheduleActions();
-    return client;
+    if (topics != null) {
+      topics.scheduleActions(client);
+    }
   }
 
   /** Records that a clock may run ahead for {@code durationNanos} from now. */
@@ -157,6 +168,11 @@ public final class SimulatedWorkload {
   /** Makes every client start some operations now, so that a fault finds them in flight. */
   public void startBursts() {
     getActiveClients().forEach(SimulatedClient::startBurst);
+    if (topics != null) {
+      getActiveClients().stream()
+          .filter(client -> !client.context.isFinishing)
+          .forEach(topics::startActions);
+    }
   }
 
   /**
@@ -178,6 +194,9 @@ public final class SimulatedWorkload {
       }
     }
     waitForOperations();
+    if (topics != null) {
+      topics.finishTopics(drainer);
+    }
     if (history.allowsLostWrites) {
       // A value whose ack was lost with another shard's log stays held until its client closes.
       getActiveClients().stream()

@@ -35,11 +35,12 @@ public sealed interface ReplicaMessage {
   record SnapshotChunk(int shard, long transferId, long offset, byte[] data)
       implements ReplicaMessage {}
 
-  /** Asks any replica for blocks of a topic's segment. */
+  /** Asks any replica for blocks of the segments of topics. */
   @Tag(210)
-  record BlockRequest(int shard, long requestId, Feed.Range range) implements ReplicaMessage {}
+  record BlockRequest(int shard, long requestId, List<Feed.Range> ranges)
+      implements ReplicaMessage {}
 
-  /** A prefix of the range of a {@link BlockRequest}. It is empty if the sender lacks that. */
+  /** A prefix of the ranges of a {@link BlockRequest}. It is empty if the sender lacks that. */
   @Tag(211)
   record BlockReply(int shard, long requestId, List<byte[]> blocks) implements ReplicaMessage {}
 

@@ -20,6 +20,8 @@ final class BlockFetch {
   /** The size after which a reply ends. */
   static final int REPLY_BYTES = 256 << 10;
 
+  private static final int MAX_REQUESTED_RANGES = 64;
+
   /** Stores verified blocks, off the loop. */
   interface Writer {
     void writeBlocks(List<TopicBlock.Encoded> blocks) throws IOException;
@@ -57,10 +59,10 @@ final class BlockFetch {
   private void requestBlocks() {
     requestId = 1 + context.nextRandom(Long.MAX_VALUE);
     timeoutTimer.schedule(context.getServices().timeouts().getElectionNanos());
+    List<Feed.Range> requested = ranges.stream().limit(MAX_REQUESTED_RANGES).toList();
     context
         .getBatch()
-        .addMessage(
-            sourceNodeId, new ReplicaMessage.BlockRequest(shard, requestId, ranges.element()));
+        .addMessage(sourceNodeId, new ReplicaMessage.BlockRequest(shard, requestId, requested));
   }
 
   void handleReply(ReplicaMessage.BlockReply reply) {
@@ -75,20 +77,24 @@ final class BlockFetch {
     }
     requestId = 0;
     timeoutTimer.cancel();
-    Feed.Range range = ranges.remove();
+    reply.blocks().forEach(block -> skipBytes(block.length));
     context.runInBackground(
         () -> writeBlocks(reply.blocks()),
         (Boolean isIntact) -> {
-          int position = range.position() + byteCount;
-          if (position < range.endPosition()) {
-            ranges.addFirst(new Feed.Range(range.segmentId(), position, range.endPosition()));
-          }
           if (isIntact && !ranges.isEmpty()) {
             requestBlocks();
           } else {
             finish(isIntact);
           }
         });
+  }
+
+  private void skipBytes(int byteCount) {
+    Feed.Range range = ranges.remove();
+    int position = range.position() + byteCount;
+    if (position < range.endPosition()) {
+      ranges.addFirst(new Feed.Range(range.segmentId(), position, range.endPosition()));
+    }
   }
 
   private boolean writeBlocks(List<byte[]> received) throws IOException {

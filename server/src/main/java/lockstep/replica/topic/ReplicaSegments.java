@@ -28,10 +28,12 @@ public final class ReplicaSegments {
   /** A follower accepts no entries while this much waits for the disk. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
-  /** How long deleted segments wait for a snapshot: if they exceed its size, and otherwise. */
+  /**
+   * How long deleted segments wait for a snapshot. It grows with the ratio of its size to theirs.
+   */
   private static final int MIN_GARBAGE_TICKS = 25;
 
-  private static final int MAX_GARBAGE_TICKS = 1200;
+  private static final int MAX_GARBAGE_TICKS = 12_000;
 
   /** Work that waits for the commit of entry {@code index}. */
   private record Step(long index, Runnable action) {}
@@ -52,6 +54,7 @@ public final class ReplicaSegments {
   private boolean isWriting;
   private boolean isDeleting;
   private int garbageTicks;
+  private long transferEndNanos;
 
   public ReplicaSegments(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -62,6 +65,7 @@ public final class ReplicaSegments {
             .segments()
             .openShard(shard, () -> SnapshotFormat.readManifest(services.snapshots(), shard));
     repair = new SegmentRepair(shard, files, context);
+    transferEndNanos = context.nanoTime();
   }
 
   /** Returns the files, which any thread may use. */
@@ -179,20 +183,51 @@ public final class ReplicaSegments {
     return ranges;
   }
 
+  /** Keeps the files of a snapshot that is being sent, even if a later one has deleted them. */
+  public void handleTransfer() {
+    transferEndNanos = context.nanoTime() + 2 * context.getServices().timeouts().getElectionNanos();
+  }
+
+  /** A transfer that has lost a file starts again, so it gives way to a lack of space. */
+  private boolean keepsDeletedFiles() {
+    return files.isPinned()
+        || (context.nanoTime() - transferEndNanos < 0
+            && context.getServices().directory().getTopicPressure() == null
+            && context.getServices().admission().getStatus().spareDiskBytes()
+                > files.getStoredBytes());
+  }
+
   /** Answers within the node's budget for transfers. */
   public void handleRequest(int nodeId, ReplicaMessage.BlockRequest request) {
-    Feed.Range range = request.range();
-    int endPosition = Math.min(range.endPosition(), range.position() + BlockFetch.REPLY_BYTES);
+    handleTransfer();
     context.runInBackground(
-        () -> repair.readBlocks(new Feed.Range(range.segmentId(), range.position(), endPosition)),
-        (List<TopicBlock.Encoded> blocks) -> {
-          List<byte[]> data = blocks.stream().map(TopicBlock.Encoded::bytes).toList();
-          ReplicaMessage reply = new ReplicaMessage.BlockReply(shard, request.requestId(), data);
+        () -> readPrefix(request.ranges()),
+        (List<byte[]> blocks) -> {
+          ReplicaMessage reply = new ReplicaMessage.BlockReply(shard, request.requestId(), blocks);
           context.paceTransfer(
               nodeId,
-              data.stream().mapToLong(bytes -> bytes.length).sum(),
+              blocks.stream().mapToLong(bytes -> bytes.length).sum(),
               () -> context.getBatch().addMessage(nodeId, reply));
         });
+  }
+
+  private List<byte[]> readPrefix(List<Feed.Range> ranges) throws IOException {
+    List<byte[]> blocks = new ArrayList<>();
+    int freeBytes = BlockFetch.REPLY_BYTES;
+    for (Feed.Range range : ranges) {
+      int position = range.position();
+      int endPosition = Math.min(range.endPosition(), position + freeBytes);
+      for (TopicBlock.Encoded block :
+          repair.readBlocks(new Feed.Range(range.segmentId(), position, endPosition))) {
+        blocks.add(block.bytes());
+        freeBytes -= block.bytes().length;
+        position = block.getEndPosition();
+      }
+      if (position < range.endPosition()) {
+        break;
+      }
+    }
+    return blocks;
   }
 
   public void handleReply(ReplicaMessage.BlockReply reply) {
@@ -226,7 +261,7 @@ public final class ReplicaSegments {
   public void handleTick() {
     repair.handleTick();
     SegmentManifest manifest = undeletedManifest;
-    if (manifest != null && !isDeleting && !files.isPinned()) {
+    if (manifest != null && !isDeleting && !keepsDeletedFiles()) {
       undeletedManifest = null;
       isDeleting = true;
       context.runInBackground(() -> files.deleteUnlistedFiles(manifest), () -> isDeleting = false);
@@ -237,12 +272,16 @@ public final class ReplicaSegments {
   public SegmentUsage measureUsage(@Nullable TopicUsage retained, long stateBytes) {
     long storedBytes = files.getStoredBytes();
     long garbageBytes = retained == null ? 0 : storedBytes - retained.fileBytes();
-    garbageTicks = garbageBytes > 0 && !files.isPinned() && !isDeleting ? garbageTicks + 1 : 0;
+    garbageTicks =
+        garbageBytes > 0 && undeletedManifest == null && !isDeleting ? garbageTicks + 1 : 0;
     return new SegmentUsage(
         retained == null ? new TopicUsage(storedBytes, null, 0) : retained,
         storedBytes,
         repair.getDamagedBlockCount(),
-        garbageTicks >= (garbageBytes > stateBytes ? MIN_GARBAGE_TICKS : MAX_GARBAGE_TICKS));
+        garbageTicks
+            >= Math.min(
+                MIN_GARBAGE_TICKS * (1 + stateBytes / Math.max(1, garbageBytes)),
+                MAX_GARBAGE_TICKS));
   }
 
   /** Follows the end of the replica. */

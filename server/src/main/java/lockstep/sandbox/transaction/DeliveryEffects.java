@@ -14,6 +14,7 @@ import lockstep.protocol.CallResult;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
+import lockstep.protocol.TopicName;
 import lockstep.protocol.TransactionCall;
 import lockstep.protocol.TransactionCall.Mark;
 import lockstep.sandbox.guard.Guard;
@@ -114,8 +115,9 @@ final class DeliveryEffects {
 
   private boolean isOfChannel(Mark mark, ChannelHandle channel) {
     return mark instanceof Mark.Listed listed
-        ? input.getDeliveries().get(listed.index()).channel().equals(channel.getName())
-        : mark instanceof Mark.Ended ended && ended.channel().equals(channel.getName());
+        ? TopicName.isSource(input.getDeliveries().get(listed.index()).channel(), channel.getName())
+        : mark instanceof Mark.Ended ended
+            && TopicName.isSource(ended.channel(), channel.getName());
   }
 
   /**

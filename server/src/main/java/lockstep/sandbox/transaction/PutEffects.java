@@ -1,7 +1,10 @@
 package lockstep.sandbox.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
@@ -13,6 +16,7 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicName;
 import lockstep.sandbox.guard.Guard;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +27,16 @@ final class PutEffects {
   private final TransactionInput input;
   private final CallRuntime runtime;
 
+  /** It is the same in each run of a call. */
+  private @Nullable UUID seed;
+
   PutEffects(TransactionInput input, CallRuntime runtime) {
     this.input = input;
     this.runtime = runtime;
+  }
+
+  void setSeed(@Nullable UUID callSeed) {
+    seed = callSeed;
   }
 
   boolean put(ChannelHandle channel, @Nullable Object value, PutOptions options) {
@@ -34,15 +45,30 @@ final class PutEffects {
     }
     return putEncodedValue(
         channel,
+        TopicName.isTopic(channel.getName())
+            ? options.createKeyName(
+                channel.getName(), runtime::encodeValue, this::computeKeylessHash)
+            : channel.getName(),
         () -> {
           byte[] encoded = runtime.encodeValue(value);
           return options.isDefault() ? encoded : options.wrapValue(encoded, runtime::encodeValue);
         });
   }
 
-  /** Calls {@code encoder} only if the run has room on {@code channel}. */
-  boolean putEncodedValue(ChannelHandle channel, Supplier<byte[]> encoder) {
-    switch (input.getPutAccess(channel.getName())) {
+  private long computeKeylessHash() {
+    byte[] bytes = String.valueOf(seed).getBytes(UTF_8);
+    return ObjectName.computeHash(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Calls {@code encoder} only if the run has room on {@code name}, the target in {@code channel}.
+   */
+  boolean putEncodedValue(ChannelHandle channel, ObjectName name, Supplier<byte[]> encoder) {
+    if (TopicName.isSubscription(name)) {
+      throw LockstepException.fromFailure(
+          FailureKind.FUNCTION_REJECTED, channel + " accepts no puts; put on its topic");
+    }
+    switch (input.getPutAccess(name)) {
       case CLOSED -> {
         return false;
       }
@@ -53,8 +79,8 @@ final class PutEffects {
               ChannelBuffer.describeUnbufferedRefusal(
                   channel.getName(), "a put in a transaction or a dead letter"));
       case NOT_RESERVED -> {
-        if (!unreservedChannels.contains(channel.getName())) {
-          unreservedChannels.add(channel.getName());
+        if (!unreservedChannels.contains(name)) {
+          unreservedChannels.add(name);
         }
       }
       case OPEN, OPEN_FOR_REQUEUE -> {
@@ -66,7 +92,7 @@ final class PutEffects {
                   + channel
                   + "; split it into smaller transactions.");
         }
-        puts.add(new Evaluation.Put(channel.getName(), encoder.get()));
+        puts.add(new Evaluation.Put(name, encoder.get()));
       }
     }
     return true;

@@ -109,8 +109,8 @@ final class Transaction {
   private static boolean moveDelivery(
       @Nullable Object[] arguments, PutEffects puts, DeliveryEffects deliveries) {
     byte[] bytes = (byte[]) Objects.requireNonNull(arguments[2]);
-    boolean isOpen =
-        puts.putEncodedValue((ChannelHandle) Objects.requireNonNull(arguments[1]), () -> bytes);
+    ChannelHandle target = (ChannelHandle) Objects.requireNonNull(arguments[1]);
+    boolean isOpen = puts.putEncodedValue(target, target.getName(), () -> bytes);
     if (isOpen) {
       deliveries.acknowledgeDelivery(
           (ChannelHandle) Objects.requireNonNull(arguments[0]), new TransactionCall.Mark.Listed(0));
@@ -120,6 +120,7 @@ final class Transaction {
 
   private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
     RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
+    Objects.requireNonNull(putEffects).setSeed((UUID) arguments[1]);
     Object result;
     isInDosync = true;
     try {

@@ -51,7 +51,10 @@ final class PartitionLog {
     if (offset >= getEndOffset()) {
       return 0;
     }
-    long start = offset < tailOffset ? findSegment(offset).firstByteOffset() : tailByteOffset;
+    long start =
+        offset < tailOffset && !segments.isEmpty()
+            ? findSegment(offset).firstByteOffset()
+            : tailByteOffset;
     return tailByteOffset + tailBytes - start;
   }
 

@@ -129,8 +129,12 @@ public final class TopicLeader {
 
   private Answer runRequest(TopicName parsed, ObjectName name, TopicRequest request) {
     TopicName.Kind kind = parsed.kind();
-    if (request instanceof TopicRequest.Delete) {
+    if (request instanceof TopicRequest.Delete && kind != TopicName.Kind.DESCRIPTOR) {
       return new Answer(DONE, new TopicCommand.Delete(name));
+    } else if (request instanceof TopicRequest.DeleteDescriptor deletion) {
+      TopicSettings settings = table.findDescriptor(name);
+      boolean isMatch = settings != null && settings.partitionCount() == deletion.partitionCount();
+      return new Answer(DONE, isMatch ? new TopicCommand.Delete(name) : null);
     } else if (request instanceof TopicRequest.Open open && kind == TopicName.Kind.DESCRIPTOR) {
       return openDescriptor(name, open);
     } else if (request instanceof TopicRequest.CreatePartition creation

@@ -1,0 +1,128 @@
+package lockstep.client.core;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import lockstep.client.session.Cancellable;
+import lockstep.client.session.RequestFailure;
+import lockstep.client.session.ResultHandler;
+import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.TopicName;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an operation on the handle of a topic or a subscription, by one request per partition. */
+final class FanOut implements Cancellable {
+  private final List<Cancellable> requests = new ArrayList<>();
+  private final ResultHandler handler;
+  private final boolean isRead;
+
+  // Guarded by this object's monitor, because a closed client answers on the calling thread.
+  private int pendingCount;
+  private ChannelStatistics statistics = new ChannelStatistics(0, 0, 0, 0, 0);
+  private long missedCount;
+  private @Nullable Result refusal;
+  private @Nullable RequestFailure failure;
+  private boolean mayHaveEffect;
+
+  FanOut(
+      ClientCore core,
+      Operation.ChannelOperation operation,
+      long timeoutNanos,
+      ResultHandler handler) {
+    this.handler = handler;
+    isRead = operation instanceof Operation.GetStatistics;
+    TopicName name = requireNonNull(TopicName.parse(operation.channel()));
+    List<ObjectName> parts =
+        name.kind() == TopicName.Kind.TOPIC ? name.listPartitions() : name.listFeeds();
+    pendingCount = parts.size();
+    for (ObjectName part : parts) {
+      Operation request =
+          operation instanceof Operation.UseTopic use
+              ? new Operation.UseTopic(part, use.request())
+              : new Operation.GetStatistics(part);
+      requests.add(core.submit(request, null, timeoutNanos, new PartHandler()));
+    }
+  }
+
+  static boolean isNeeded(Operation operation) {
+    if (operation instanceof Operation.UseTopic use) {
+      TopicName.Kind kind = TopicName.findKind(use.channel());
+      return kind == TopicName.Kind.TOPIC || kind == TopicName.Kind.SUBSCRIPTION;
+    }
+    return operation instanceof Operation.GetStatistics read
+        && TopicName.isSubscription(read.channel());
+  }
+
+  @Override
+  public void cancel() {
+    requests.forEach(Cancellable::cancel);
+  }
+
+  private final class PartHandler implements ResultHandler {
+    @Override
+    public void handleResult(Result result) {
+      addResult(result);
+      finishPart();
+    }
+
+    @Override
+    public void handleFailure(RequestFailure partFailure) {
+      addFailure(partFailure);
+      finishPart();
+    }
+  }
+
+  private synchronized void addResult(Result result) {
+    if (result instanceof Result.Statistics part) {
+      statistics = statistics.addStatistics(part.statistics());
+    } else if (result instanceof Result.Lagged lagged) {
+      missedCount += lagged.missedCount();
+    } else if (result instanceof Result.Failed) {
+      refusal = result;
+    } else {
+      mayHaveEffect = true;
+    }
+  }
+
+  private synchronized void addFailure(RequestFailure partFailure) {
+    failure = partFailure;
+    mayHaveEffect |= !isRead && partFailure.resolution() != null;
+  }
+
+  private void finishPart() {
+    synchronized (this) {
+      if (--pendingCount > 0) {
+        return;
+      }
+    }
+    if (refusal != null) {
+      handler.handleResult(refusal);
+    } else if (missedCount > 0) {
+      handler.handleResult(new Result.Lagged(missedCount));
+    } else if (failure != null) {
+      handler.handleFailure(
+          mayHaveEffect ? createPartialFailure(failure) : removeResolution(failure));
+    } else {
+      handler.handleResult(isRead ? new Result.Statistics(statistics) : new Result.Done());
+    }
+  }
+
+  private static RequestFailure removeResolution(RequestFailure failure) {
+    return failure.resolution() == null
+        ? failure
+        : RequestFailure.createUnavailable(failure.message());
+  }
+
+  private static RequestFailure createPartialFailure(RequestFailure cause) {
+    String message = "it may have reached only some partitions, so repeat it: " + cause.message();
+    return new RequestFailure(
+        RequestFailure.Kind.OUTCOME_UNKNOWN,
+        message,
+        CompletableFuture.failedFuture(new IllegalStateException(message)));
+  }
+}

@@ -1,0 +1,135 @@
+package lockstep.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks the history of a topic whose subscriptions have been drained. */
+public final class TopicChecker {
+  private TopicChecker() {}
+
+  public static void checkHistory(TopicHistory history) {
+    Map<Integer, List<Long>> longestOrders = new HashMap<>();
+    for (TopicHistory.Subscription subscription : history.subscriptions) {
+      Map<Long, List<TopicHistory.Delivery>> deliveriesByValue = new LinkedHashMap<>();
+      for (TopicHistory.Delivery delivery : subscription.deliveries) {
+        deliveriesByValue
+            .computeIfAbsent(delivery.value, unused -> new ArrayList<>())
+            .add(delivery);
+      }
+      checkContent(history, subscription, deliveriesByValue);
+      if (!subscription.isRewound) {
+        deliveriesByValue.values().forEach(deliveries -> checkOnce(subscription, deliveries));
+        checkKeys(history, subscription, deliveriesByValue, longestOrders);
+      }
+    }
+  }
+
+  /** It gets every value of its range, unless it was told of a gap, and no other. */
+  private static void checkContent(
+      TopicHistory history,
+      TopicHistory.Subscription subscription,
+      Map<Long, List<TopicHistory.Delivery>> deliveriesByValue) {
+    for (long value : deliveriesByValue.keySet()) {
+      TopicHistory.Put put = history.puts.get(value);
+      if (put == null
+          || put.isNotApplied
+          || put.commitTime < subscription.excludedUntilTime
+          || put.startTime > subscription.excludedFromTime) {
+        throw createViolation(subscription, "got value " + value + ", which it must not have");
+      }
+    }
+    if (subscription.missedCount > history.puts.size()) {
+      throw createViolation(
+          subscription, "reported " + subscription.missedCount + " missed values");
+    }
+    for (TopicHistory.Put put : history.puts.values()) {
+      if (subscription.missedCount == 0
+          && put.commitTime < subscription.includedUntilTime
+          && put.startTime > subscription.includedFromTime
+          && deliveriesByValue.getOrDefault(put.value, List.of()).stream()
+              .allMatch(delivery -> delivery.ackStartTime == TopicHistory.NEVER)) {
+        throw createViolation(subscription, "lost " + put + " before any acknowledgement");
+      }
+    }
+  }
+
+  private static void checkOnce(
+      TopicHistory.Subscription subscription, List<TopicHistory.Delivery> deliveries) {
+    TopicHistory.Delivery first = deliveries.get(0);
+    if (deliveries.stream().anyMatch(delivery -> delivery.valueId != first.valueId)
+        || deliveries.stream().filter(any -> any.ackCommitTime != TopicHistory.NEVER).count() > 1) {
+      throw createViolation(subscription, "has value " + first.value + " twice");
+    }
+  }
+
+  /** The values of a key come one at a time, in one order that agrees with that of the commits. */
+  private static void checkKeys(
+      TopicHistory history,
+      TopicHistory.Subscription subscription,
+      Map<Long, List<TopicHistory.Delivery>> deliveriesByValue,
+      Map<Integer, List<Long>> longestOrders) {
+    Map<Integer, List<TopicHistory.Put>> putsByKey = new TreeMap<>();
+    deliveriesByValue.values().stream()
+        .map(deliveries -> deliveries.get(0))
+        .sorted(Comparator.comparingLong(delivery -> delivery.valueId))
+        .map(delivery -> requireNonNull(history.puts.get(delivery.value)))
+        .filter(put -> put.key != 0)
+        .forEachOrdered(
+            put -> putsByKey.computeIfAbsent(put.key, unused -> new ArrayList<>()).add(put));
+    putsByKey.forEach(
+        (key, puts) -> {
+          checkCommitOrder(subscription, puts);
+          for (int index = 1; index < puts.size(); index++) {
+            long time = requireNonNull(deliveriesByValue.get(puts.get(index).value)).get(0).time;
+            if (requireNonNull(deliveriesByValue.get(puts.get(index - 1).value)).stream()
+                .allMatch(delivery -> delivery.ackStartTime > time)) {
+              throw createViolation(
+                  subscription,
+                  "got " + puts.get(index) + " while its predecessor was not acknowledged");
+            }
+          }
+          List<Long> order = puts.stream().map(put -> put.value).toList();
+          List<Long> other = longestOrders.getOrDefault(key, List.of());
+          if (!filterCommon(order, other).equals(filterCommon(other, order))) {
+            throw createViolation(subscription, "has " + order + ", and another has " + other);
+          }
+          longestOrders.put(key, order.size() > other.size() ? order : other);
+        });
+  }
+
+  private static List<Long> filterCommon(List<Long> values, List<Long> others) {
+    return values.stream().filter(Set.copyOf(others)::contains).toList();
+  }
+
+  private static void checkCommitOrder(
+      TopicHistory.Subscription subscription, List<TopicHistory.Put> puts) {
+    long latestStartTime = 0;
+    long latestVersion = 0;
+    Map<Integer, Long> startTimesByClient = new HashMap<>();
+    for (TopicHistory.Put put : puts) {
+      boolean isKnown = put.commitTime != TopicHistory.NEVER;
+      Long earlierStartTime =
+          put.clientId < 0 || !isKnown ? null : startTimesByClient.put(put.clientId, put.startTime);
+      if (put.commitTime < latestStartTime
+          || (put.version != 0 && put.version <= latestVersion)
+          || (earlierStartTime != null && earlierStartTime > put.startTime)) {
+        throw createViolation(subscription, "has " + put + " after a later one, in " + puts);
+      }
+      latestStartTime = Math.max(latestStartTime, put.startTime);
+      latestVersion = Math.max(latestVersion, put.version);
+    }
+  }
+
+  private static ViolationException createViolation(
+      TopicHistory.Subscription subscription, String problem) {
+    return new ViolationException("topic", "subscription " + subscription.name + " " + problem);
+  }
+}

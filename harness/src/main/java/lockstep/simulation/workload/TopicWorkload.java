@@ -1,0 +1,263 @@
+package lockstep.simulation.workload;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import lockstep.checker.TopicChecker;
+import lockstep.checker.TopicHistory;
+import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.TopicRequest;
+import lockstep.protocol.TopicSettings;
+import lockstep.simulation.environment.Scheduler;
+import lockstep.simulation.environment.SimulationFailure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uses three topics beside the other operations of the clients: one that retains everything, one
+ * that deletes what is acknowledged, and one with a size limit.
+ */
+final class TopicWorkload {
+  private static final double PROBABILITY = 0.4;
+
+  /** A subscription that the clients take from while faults happen. */
+  private record Source(SimulatedTopic topic, SimulatedTopic.Subscription subscription) {}
+
+  private final Scheduler scheduler;
+  private final long progressTimeout;
+  private final SimulatedTopic archive;
+  private final List<SimulatedTopic> topics;
+  private final List<Source> sources = new ArrayList<>();
+  private final Source rewound;
+
+  /** It is drained only at the end, so its topic must keep every value even on a full disk. */
+  private final Source stopped;
+
+  private final Map<SimulatedClient, TopicActions> actionsByClient = new LinkedHashMap<>();
+  private final long meanInterval;
+  private long lastValue;
+
+  private TopicWorkload(Scheduler scheduler, int generation, long progressTimeout) {
+    this.scheduler = scheduler;
+    this.progressTimeout = progressTimeout;
+    // No channel and no other workload has these values.
+    lastValue = (1L + generation) << 56;
+    long unlimited = TopicSettings.UNLIMITED_BYTES;
+    long day = TopicSettings.DEFAULT_RETENTION_MILLIS;
+    archive = createTopic("archive" + generation, day, unlimited);
+    SimulatedTopic queue =
+        createTopic("queue" + generation, scheduler.getRandom().nextInt(300), unlimited);
+    SimulatedTopic limited =
+        createTopic("limited" + generation, day, scheduler.drawLogUniform(200, 4000));
+    topics = List.of(archive, queue, limited);
+    rewound = addSource(queue, "rewound");
+    stopped = new Source(archive, archive.addSubscription("stopped"));
+    topics.forEach(topic -> addSource(topic, "live"));
+    meanInterval =
+        scheduler.drawLogUniform(20 * Scheduler.MILLISECOND, 300 * Scheduler.MILLISECOND);
+  }
+
+  /** Returns null for a seed without topics, and then draws no random number. */
+  static @Nullable TopicWorkload drawWorkload(
+      Scheduler scheduler, int generation, long progressTimeout) {
+    return new SplittableRandom(~scheduler.getSeed()).nextDouble() < PROBABILITY
+        ? new TopicWorkload(scheduler, generation, progressTimeout)
+        : null;
+  }
+
+  private SimulatedTopic createTopic(String name, long retentionMillis, long maxBytes) {
+    return new SimulatedTopic(
+        name, new TopicSettings(scheduler.getRandom().nextInt(1, 5), retentionMillis, maxBytes));
+  }
+
+  private Source addSource(SimulatedTopic topic, String name) {
+    Source source = new Source(topic, topic.addSubscription(name));
+    sources.add(source);
+    return source;
+  }
+
+  private TopicActions getActions(SimulatedClient client) {
+    return actionsByClient.computeIfAbsent(client, unused -> new TopicActions(client.context));
+  }
+
+  void createTopics(SimulatedClient client) {
+    for (SimulatedTopic topic : topics) {
+      runRequest(
+          client, topic.name.toObjectName(), new TopicRequest.CreatePartition(topic.settings));
+    }
+    for (Source source : Stream.concat(sources.stream(), Stream.of(stopped)).toList()) {
+      runRequest(
+          client, source.subscription().name(), new TopicRequest.Subscribe(TopicRequest.EARLIEST));
+    }
+  }
+
+  /** Repeats {@code request} until it succeeds, or its topic turns out to be lost. */
+  private void runRequest(SimulatedClient client, ObjectName name, TopicRequest request) {
+    long deadline = scheduler.getTime() + progressTimeout;
+    AtomicReference<@Nullable Result> result = new AtomicReference<>();
+    do {
+      if (scheduler.getTime() > deadline) {
+        throw new SimulationFailure("progress: " + request + " on " + name + " ends in " + result);
+      }
+      getActions(client).submitOperation(new Operation.UseTopic(name, request), result::set);
+      waitForOperations();
+    } while (!TopicActions.isSuccess(result.get()) && !client.context.history.allowsLostWrites);
+  }
+
+  void scheduleActions(SimulatedClient client) {
+    client.context.loop.schedule(
+        scheduler.getRandom().nextLong(2 * meanInterval),
+        () -> {
+          if (!client.context.isFinishing && !client.context.isClosing) {
+            startActions(client);
+            scheduleActions(client);
+          }
+        });
+  }
+
+  void startActions(SimulatedClient client) {
+    TopicActions actions = getActions(client);
+    SimulatedTopic topic = scheduler.drawElement(topics);
+    Source source = scheduler.drawElement(sources);
+    int choice = scheduler.getRandom().nextInt(20);
+    for (int count = choice < 16 ? scheduler.getRandom().nextInt(1, 8) : 1;
+        count > 0 && actions.hasRoom();
+        count--) {
+      switch (choice) {
+        case 11, 12, 13, 14 -> actions.takeValue(source.topic(), source.subscription());
+        case 15 -> actions.pollValue(source.topic(), source.subscription());
+        case 16, 17, 18 -> actions.openWindow(source.topic(), source.subscription());
+        case 19 -> actions.rewind(rewound.subscription());
+        default -> actions.putValue(topic, ++lastValue);
+      }
+    }
+  }
+
+  /**
+   * Drains every subscription, checks the histories, and deletes the topics. No fault is active.
+   */
+  void finishTopics(SimulatedClient client) {
+    waitForOperations();
+    boolean isChecked = !client.context.history.allowsLostWrites;
+    for (Source source : sources) {
+      drainSharedSource(client, source, isChecked);
+    }
+    drainFromInstant(client);
+    drainByPolls(client, stopped);
+    if (isChecked) {
+      topics.forEach(topic -> TopicChecker.checkHistory(topic.history));
+    }
+    deleteTopics(client);
+  }
+
+  /** Values can be delayed, or held by a client that has failed. */
+  private void drainSharedSource(SimulatedClient client, Source source, boolean isChecked) {
+    long deadline = scheduler.getTime() + 2 * progressTimeout;
+    AtomicReference<@Nullable Result> result = new AtomicReference<>();
+    while (true) {
+      drainByPolls(client, source);
+      getActions(client)
+          .submitOperation(new Operation.GetStatistics(source.subscription().name()), result::set);
+      waitForOperations();
+      if (!isChecked
+          || (result.get() instanceof Result.Statistics read && isEmpty(read.statistics()))) {
+        return;
+      } else if (scheduler.getTime() > deadline) {
+        throw new SimulationFailure(
+            "progress: " + source.subscription().name() + " keeps " + result);
+      }
+      scheduler.runFor(200 * Scheduler.MILLISECOND);
+    }
+  }
+
+  private static boolean isEmpty(ChannelStatistics statistics) {
+    return statistics.bufferedCount() + statistics.delayedCount() + statistics.heldCount() == 0;
+  }
+
+  private void drainFromInstant(SimulatedClient client) {
+    SimulatedTopic.Subscription timed = archive.addSubscription("timed");
+    long ageMillis =
+        scheduler.getRandom().nextLong(1 + scheduler.getTime() / Scheduler.MILLISECOND);
+    long time = scheduler.getTime() - ageMillis * Scheduler.MILLISECOND;
+    timed.history().excludedUntilTime = time - Scheduler.MILLISECOND;
+    timed.history().includedFromTime = time + Scheduler.MILLISECOND;
+    runRequest(
+        client,
+        timed.name(),
+        new TopicRequest.Subscribe(scheduler.getWallClockMillis() - ageMillis));
+    drainByPolls(client, new Source(archive, timed));
+  }
+
+  private void drainByPolls(SimulatedClient client, Source source) {
+    getActions(client).drainByPolls(source.topic(), source.subscription());
+    List<TopicHistory.Delivery> deliveries = source.subscription().history().deliveries;
+    int count;
+    do {
+      count = deliveries.size();
+    } while (!scheduler.runUntil(this::areOperationsFinished, progressTimeout)
+        && deliveries.size() > count);
+    waitForOperations();
+  }
+
+  private void deleteTopics(SimulatedClient client) {
+    topics.forEach(
+        topic -> runRequest(client, topic.name.toObjectName(), new TopicRequest.Delete()));
+  }
+
+  /**
+   * Checks the stopped subscription of a cluster that was restored from a backup of this workload,
+   * and deletes the topics.
+   *
+   * @param client of the restored cluster, which has a scheduler of its own
+   */
+  void checkRestore(SimulatedClient client, long startTime, long captureTime, long timeout) {
+    TopicActions actions = new TopicActions(client.context);
+    SimulatedTopic restored = new SimulatedTopic(archive.name.topic(), archive.settings);
+    restored.history.puts.putAll(archive.history.puts);
+    SimulatedTopic.Subscription subscription = restored.addSubscription("stopped");
+    subscription.history().includedUntilTime = startTime;
+    subscription.history().excludedFromTime = captureTime;
+    actions.drainByPolls(restored, subscription);
+    waitUntilIdle(client, actions, timeout * (1 + archive.history.puts.size() / 100));
+    TopicChecker.checkHistory(restored.history);
+    for (SimulatedTopic topic : topics) {
+      actions.submitOperation(
+          new Operation.UseTopic(topic.name.toObjectName(), new TopicRequest.Delete()),
+          result -> {});
+    }
+    waitUntilIdle(client, actions, timeout);
+  }
+
+  private static void waitUntilIdle(SimulatedClient client, TopicActions actions, long timeout) {
+    if (!client.context.scheduler.runUntil(actions::isIdle, timeout)) {
+      throw new SimulationFailure("progress: operations on restored topics are still pending");
+    }
+  }
+
+  private void waitForOperations() {
+    if (!scheduler.runUntil(this::areOperationsFinished, progressTimeout)) {
+      throw new SimulationFailure(
+          "progress: operations on topics are still pending in "
+              + actionsByClient.keySet().stream().filter(this::isBusy).toList());
+    }
+  }
+
+  private boolean areOperationsFinished() {
+    for (SimulatedClient client : actionsByClient.keySet()) {
+      if (isBusy(client)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isBusy(SimulatedClient client) {
+    return client.getProcess().isAlive() && !getActions(client).isIdle();
+  }
+}

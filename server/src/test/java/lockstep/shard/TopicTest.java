@@ -1,0 +1,155 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import lockstep.memory.TopicPressure;
+import lockstep.protocol.ChannelStatistics;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.TopicName;
+import lockstep.protocol.TopicRequest;
+import lockstep.protocol.TopicSettings;
+import lockstep.shard.topic.TopicLayout;
+import lockstep.time.Timeouts;
+import org.junit.jupiter.api.Test;
+
+class TopicTest {
+  private static final int WINDOW_BYTES = 2000;
+  private static final TopicLayout LAYOUT = new TopicLayout(64, 256, 1024, 4 * WINDOW_BYTES);
+  private static final TopicName TOPIC = TopicName.ofTopic("events", 1);
+
+  private final ShardFixture fixture =
+      new ShardFixture(1, new ShardOptions(Timeouts.DEFAULTS, 1024, LAYOUT));
+  private final TestTopicFiles files = fixture.shards.get(0).topicFiles;
+  private final TestClient client = fixture.connect(0);
+  private final ObjectName feed = TOPIC.toSubscription("reader").listFeeds().get(0);
+
+  private void createTopic(long retentionMillis, long maxBytes) {
+    TopicSettings settings = new TopicSettings(1, retentionMillis, maxBytes);
+    client.call(
+        new Operation.UseTopic(
+            TOPIC.listPartitions().get(0), new TopicRequest.CreatePartition(settings)));
+    seek(new TopicRequest.Subscribe(TopicRequest.EARLIEST));
+  }
+
+  private void seek(TopicRequest request) {
+    assertThat(client.call(new Operation.UseTopic(feed, request))).isEqualTo(new Result.Done());
+  }
+
+  private void putValues(int count, String key) {
+    for (int index = 0; index < count; index++) {
+      client.put(TopicName.createKeyName(TOPIC.toObjectName(), 1), "value " + index, 0, key);
+    }
+    settle();
+  }
+
+  private void settle() {
+    do {
+      fixture.settle();
+    } while (files.finishReads());
+  }
+
+  private ShardStatistics getStatistics() {
+    return fixture.shards.get(0).getStatistics();
+  }
+
+  /** Returns the count of the values that polls get and acknowledge. */
+  private int drainFeed() {
+    for (int count = 0; ; count++) {
+      long poll = client.send(new Operation.Poll(feed));
+      settle();
+      if (!(client.results.get(poll) instanceof Result.Taken taken)) {
+        return count;
+      }
+      client.call(new Operation.Ack(taken.delivery().id()));
+    }
+  }
+
+  @Test
+  void theWindowStaysBoundedBehindABlockedKey() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    client.demand(feed, 2);
+    putValues(1000, "blocked");
+
+    assertThat(client.deliveries).hasSize(1);
+    assertThat(getStatistics().bufferedValueCount()).isBetween(1L, WINDOW_BYTES / 128L);
+    client.call(new Operation.CancelDemand(feed));
+    client.call(new Operation.Ack(client.deliveries.get(0).id()));
+    fixture.checkReplicas();
+    assertThat(drainFeed()).isEqualTo(999);
+  }
+
+  @Test
+  void aSubscriptionWithoutATakerHoldsNoValueInTheHeap() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    putValues(1000, null);
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(getStatistics().bufferedValueCount()).isZero();
+    assertThat(client.call(new Operation.GetStatistics(feed)))
+        .isEqualTo(new Result.Statistics(new ChannelStatistics(1000, 0, 0, 0, 2000)));
+  }
+
+  @Test
+  void aPollWaitsForTheFileAndIgnoresAReadFromBeforeASeek() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    putValues(100, null);
+    long poll = client.send(new Operation.Poll(feed));
+    fixture.settle();
+    assertThat(client.results).doesNotContainKey(poll);
+
+    seek(new TopicRequest.Seek(TopicRequest.LATEST));
+    settle();
+    assertThat(client.results.get(poll)).isEqualTo(new Result.WouldBlock());
+  }
+
+  @Test
+  void aValueStaysUntilItIsBothAcknowledgedAndOld() {
+    createTopic(3000, TopicSettings.UNLIMITED_BYTES);
+    putValues(200, null);
+    assertThat(drainFeed()).isEqualTo(200);
+    fixture.advanceTime(Duration.ofSeconds(2));
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    client.demand(feed, 1);
+    settle();
+    assertThat(drainFeed()).isEqualTo(199);
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    assertThat(drainFeed()).as("the first value was held").isEqualTo(200);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(getStatistics().topics().fileBytes()).isZero();
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    assertThat(drainFeed()).isZero();
+  }
+
+  @Test
+  void theBudgetEvictsOnlyAcknowledgedValues() {
+    createTopic(TopicSettings.DEFAULT_RETENTION_MILLIS, TopicSettings.UNLIMITED_BYTES);
+    putValues(200, null);
+    assertThat(drainFeed()).isEqualTo(200);
+    putValues(200, null);
+    files.pressure = new TopicPressure(0, false, null);
+    fixture.advanceTime(Duration.ofSeconds(3));
+
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    assertThat(drainFeed()).isBetween(200, 270);
+  }
+
+  @Test
+  void theMissedAndTheRetainedValuesAddUpToAllThatWereNotAcknowledged() {
+    createTopic(0, 2000);
+    client.demand(feed, 3);
+    putValues(500, null);
+    client.call(new Operation.Ack(client.deliveries.get(1).id()));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.failOver(0);
+    client.reconnect();
+
+    Result.Lagged lagged = (Result.Lagged) client.call(new Operation.GetStatistics(feed));
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    assertThat(lagged.missedCount()).isGreaterThan(400).isEqualTo(499 - drainFeed());
+  }
+}
