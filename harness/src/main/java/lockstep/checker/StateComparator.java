@@ -35,6 +35,7 @@ final class StateComparator {
           "Channel.lastParkedNumber",
           "DelaySchedule.lastDueMillis",
           "Entry.next",
+          "LinkTable.buffer",
           "ObjectName.hash",
           "ObjectName.shardHash",
           "OrderingKeyTable.blockedValues",

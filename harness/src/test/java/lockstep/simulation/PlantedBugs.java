@@ -293,9 +293,9 @@ final class PlantedBugs {
             "isAbandonable() { return true;"),
         new PlantedBug(
             "a participant logs another position than the coordinator",
-            "shard.leader.transaction.coordinator.RunEffects",
-            "new LinkCommand.Commit(apply, position)",
-            "new LinkCommand.Commit(apply, position + 1)"),
+            "shard.transaction.Coordinator",
+            "part.effects(), position)",
+            "part.effects(), position + 1)"),
         new PlantedBug(
             "a position ignores the lower bounds of the participants",
             "shard.leader.transaction.coordinator.CoordinatorLeader",

@@ -2,13 +2,14 @@ package lockstep.shard.link;
 
 import java.util.Arrays;
 import lockstep.wire.Codec;
+import lockstep.wire.Tag;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link LinkCommand} as bytes. The sender's log and outbox, the message and the receiver's log
- * copy them, and only the replicas that apply the command decode it. Not thread-safe.
+ * A {@link LinkCommand} as bytes. The sender's outbox, the message and the receiver's log copy
+ * them, and only the replicas that apply the command decode it. Not thread-safe.
  */
 public final class EncodedCommand {
   public static final Codec<EncodedCommand> CODEC =
@@ -24,6 +25,8 @@ public final class EncodedCommand {
         }
       };
 
+  private static final int COMMIT_TAG = LinkCommand.Commit.class.getAnnotation(Tag.class).value();
+
   final byte[] bytes;
   private @Nullable LinkCommand decoded;
 
@@ -32,15 +35,24 @@ public final class EncodedCommand {
   }
 
   public static EncodedCommand encode(LinkCommand command) {
-    return encode(command, new WireWriter());
+    EncodedCommand encoded = new EncodedCommand(LinkCommand.CODEC.encode(command));
+    encoded.decoded = command;
+    return encoded;
   }
 
-  /** Uses the empty {@code buffer}, and leaves it empty. */
-  public static EncodedCommand encode(LinkCommand command, WireWriter buffer) {
-    LinkCommand.CODEC.write(buffer, command);
+  /**
+   * Returns a {@link LinkCommand.Commit} without a bundle, from the encoding of its {@code
+   * effects}. Uses the empty {@code buffer}, and leaves it empty.
+   */
+  static EncodedCommand encodeCommit(
+      long attemptId, byte[] effects, long position, WireWriter buffer) {
+    buffer.writeByte(COMMIT_TAG);
+    buffer.writeVarLong(attemptId);
+    buffer.writeRaw(effects, 0, effects.length);
+    buffer.writeBoolean(false);
+    buffer.writeVarLong(position);
     EncodedCommand encoded = new EncodedCommand(buffer.toByteArray());
     buffer.clear();
-    encoded.decoded = command;
     return encoded;
   }
 

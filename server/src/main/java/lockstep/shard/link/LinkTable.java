@@ -7,6 +7,7 @@ import java.util.List;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The links of a shard. */
@@ -25,6 +26,7 @@ public final class LinkTable {
 
   private final @Nullable Link[] links;
 
+  private final WireWriter buffer = new WireWriter();
   private Listener listener = Listener.NONE;
   private int ownEpoch;
 
@@ -75,12 +77,19 @@ public final class LinkTable {
     return usedLinks;
   }
 
+  /** Sends {@code command}, which is no {@link LinkCommand.Recovery}. */
   public void sendCommand(int shard, LinkCommand command) {
-    sendCommand(shard, EncodedCommand.encode(command));
+    sendEncodedCommand(shard, EncodedCommand.encode(command));
   }
 
-  /** Sends {@code command}, which is no {@link LinkCommand.Recovery}. */
-  public void sendCommand(int shard, EncodedCommand command) {
+  /**
+   * Sends a {@link LinkCommand.Commit} without a bundle, and does not decode its {@code effects}.
+   */
+  public void sendCommit(int shard, long attemptId, byte[] effects, long position) {
+    sendEncodedCommand(shard, EncodedCommand.encodeCommit(attemptId, effects, position, buffer));
+  }
+
+  private void sendEncodedCommand(int shard, EncodedCommand command) {
     Link link = getLink(shard);
     link.addEncodedCommand(command);
     listener.onCommandAdded(link, command);

@@ -127,12 +127,12 @@ public final class Coordinator {
         links.sendCommand(
             participant,
             new LinkCommand.Complete(
-                addBundle(part, execution), position, isWithheld ? null : result));
+                createApply(attemptId, part, execution), position, isWithheld ? null : result));
       } else if (execution.validatorBundle() != null) {
         links.sendCommand(
-            participant, new LinkCommand.Commit(addBundle(part, execution), position));
+            participant, new LinkCommand.Commit(createApply(attemptId, part, execution), position));
       } else {
-        links.sendCommand(participant, part.decision());
+        links.sendCommit(participant, attemptId, part.effects(), position);
       }
       if (part.hasPuts()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
@@ -180,20 +180,23 @@ public final class Coordinator {
   }
 
   /** Returns the effects of {@code part}, with the code of a validator that they install. */
-  private LinkCommand.Apply addBundle(Execution.Part part, Execution execution) {
-    LinkCommand.Apply apply = part.decodeDecision().apply();
-    BundleId id = execution.validatorBundle();
+  private LinkCommand.Apply createApply(long attemptId, Execution.Part part, Execution execution) {
+    Effects effects = part.decodeEffects();
+    return new LinkCommand.Apply(
+        attemptId, effects, findBundle(effects, execution.validatorBundle()));
+  }
+
+  private LinkCommand.@Nullable Bundle findBundle(Effects effects, @Nullable BundleId id) {
     if (id == null) {
-      return apply;
+      return null;
     }
-    for (ObjectWrite write : apply.effects().writes()) {
+    for (ObjectWrite write : effects.writes()) {
       if (write instanceof ObjectWrite.Replace replace
           && id.equals(replace.object().findValidatorBundle())) {
-        return new LinkCommand.Apply(
-            apply.attemptId(), apply.effects(), new LinkCommand.Bundle(id, bundles.getContent(id)));
+        return new LinkCommand.Bundle(id, bundles.getContent(id));
       }
     }
-    return apply;
+    return null;
   }
 
   private void withholdResult(WithheldResult withheld) {

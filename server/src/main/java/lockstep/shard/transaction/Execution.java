@@ -4,9 +4,9 @@ import java.util.List;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedCommand;
-import lockstep.shard.link.LinkCommand;
 import lockstep.shard.object.ObjectTable;
+import lockstep.wire.Codec;
+import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +24,20 @@ public record Execution(
     byte @Nullable [] result,
     int resultOwner,
     @Nullable BundleId validatorBundle) {
-  /**
-   * The decision for participant {@code owner}, which followers usually copy to the outbox unread.
-   *
-   * @param decision a {@link LinkCommand.Commit} without a bundle
-   */
-  public record Part(int owner, boolean hasPuts, EncodedCommand decision) {
-    public LinkCommand.Commit decodeDecision() {
-      return (LinkCommand.Commit) decision.decode();
+  /** The encoded effects on participant {@code owner}, which followers usually copy unread. */
+  public record Part(int owner, boolean hasPuts, byte[] effects) {
+    private static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
+
+    /** Uses the empty {@code buffer}, and leaves it empty. */
+    public static Part encode(int owner, Effects effects, WireWriter buffer) {
+      EFFECTS_CODEC.write(buffer, effects);
+      Part part = new Part(owner, !effects.puts().isEmpty(), buffer.toByteArray());
+      buffer.clear();
+      return part;
     }
 
     public Effects decodeEffects() {
-      return decodeDecision().apply().effects();
+      return EFFECTS_CODEC.decode(effects);
     }
   }
 

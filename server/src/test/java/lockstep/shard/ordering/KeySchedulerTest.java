@@ -3,6 +3,7 @@ package lockstep.shard.ordering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.link.Footprint;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeySchedulerTest {
   private static final ObjectName KEY = ObjectName.of("key");
@@ -51,6 +53,51 @@ class KeySchedulerTest {
     scheduler.holdKeys(ticket);
     scheduler.detachTicket(holder);
     assertThat(scheduler.findHolder(KEY)).isSameAs(ticket);
+  }
+
+  @Test
+  void secondTicketFindsTheOnlyWaiterOfAKeyAtItsRank() {
+    scheduler.detachTicket(holder);
+    Ticket first = attachTicket(2, 1);
+    scheduler.enqueueTicket(first, 200, false);
+    assertThat(scheduler.findHolder(KEY)).isNull();
+
+    Ticket second = attachTicket(3, 1);
+    scheduler.enqueueTicket(second, 300, false);
+    assertThat(scheduler.canHold(first)).isTrue();
+    assertThat(scheduler.canHold(second)).isFalse();
+    scheduler.detachTicket(first);
+    assertThat(scheduler.canHold(second)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyWaiterOfAKeyDelaysANewTransactionIfItIsABarrier(boolean isBarrier) {
+    scheduler.detachTicket(holder);
+    Ticket ticket = attachTicket(2, 1);
+    scheduler.enqueueTicket(ticket, 200, isBarrier);
+    assertThat(scheduler.isAvailable(KEY, ticket)).isTrue();
+    assertThat(scheduler.isAvailable(KEY, null)).isEqualTo(!isBarrier);
+    scheduler.detachTicket(ticket);
+    assertThat(scheduler.isAvailable(KEY, null)).isTrue();
+  }
+
+  @Test
+  void secondTicketJoinsTheBatchOfTheFirstUntilThatEnds() {
+    scheduler.detachTicket(holder);
+    Ticket first = attachTicket(2, 1);
+    scheduler.enqueueTicket(first, scheduler.joinBatch(first, 0, bound -> 200), false);
+    assertThat(scheduler.joinBatch(attachTicket(2, 1), 0, bound -> 300)).isEqualTo(200);
+    scheduler.detachTicket(first);
+    assertThat(scheduler.joinBatch(attachTicket(2, 1), 0, bound -> 400)).isEqualTo(400);
+  }
+
+  @Test
+  void listenerFindsNoHolderOnceTheOnlyOneHasLeft() {
+    List<Boolean> isHeld = new ArrayList<>();
+    scheduler.setListener(key -> isHeld.add(scheduler.findHolder(key) != null));
+    scheduler.detachTicket(holder);
+    assertThat(isHeld).containsExactly(false);
   }
 
   private Ticket attachTicket(int shard, long term) {

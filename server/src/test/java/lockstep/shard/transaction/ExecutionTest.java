@@ -52,6 +52,17 @@ class ExecutionTest {
   }
 
   @Test
+  void decisionFromEncodedEffectsHasTheBytesOfItsRecord() {
+    Effects effects = createEffects(findName(1), REMOTE_VALUE);
+    Execution.Part part = Execution.Part.encode(1, effects, new WireWriter());
+    applyFromLog(1024, new Execution(Effects.NONE, List.of(part), LOCAL_VALUE, 0, null));
+
+    LinkCommand expected = new LinkCommand.Commit(new LinkCommand.Apply(1, effects, null), 1024);
+    assertThat(state.links.getLink(1).copyOutbox(0))
+        .containsExactly(EncodedCommand.encode(expected));
+  }
+
+  @Test
   void repeatedPositionViolatesAnInvariant() {
     Execution execution =
         new Execution(Effects.NONE, List.of(createOriginPart(Effects.NONE)), LOCAL_VALUE, 0, null);
@@ -69,8 +80,7 @@ class ExecutionTest {
   }
 
   private static Execution.Part createOriginPart(Effects effects) {
-    LinkCommand decision = new LinkCommand.Commit(new LinkCommand.Apply(1, effects, null), 1024);
-    return new Execution.Part(ORIGIN, false, EncodedCommand.encode(decision));
+    return Execution.Part.encode(ORIGIN, effects, new WireWriter());
   }
 
   private static Effects createEffects(ObjectName name, byte[] value) {

@@ -34,7 +34,7 @@ public final class CallRunner {
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
-  private final WireWriter decisionBuffer = new WireWriter();
+  private final WireWriter effectBuffer = new WireWriter();
 
   public CallRunner(
       Term term,
@@ -185,7 +185,7 @@ public final class CallRunner {
     long position =
         RankClock.roundUp(
             Math.max(lowestPosition, claimTable.getHighestPosition() + 1), term.shard);
-    term.appendCommand(effects.createExecute(attemptId, position, request, decisionBuffer));
+    term.appendCommand(effects.createExecute(attemptId, position, request, effectBuffer));
     for (int index = 0; index < completed.writes().size(); index++) {
       Evaluation.Write write = completed.writes().get(index);
       RemoteObjects.Entry entry = view.getRead(write.name()).entry;

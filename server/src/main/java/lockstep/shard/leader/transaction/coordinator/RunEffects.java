@@ -10,8 +10,6 @@ import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.shard.collection.SmallLists;
 import lockstep.shard.link.Effects;
-import lockstep.shard.link.EncodedCommand;
-import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.state.Command;
@@ -149,12 +147,7 @@ final class RunEffects {
       long attemptId, long position, RequestId request, WireWriter buffer) {
     List<Execution.Part> parts = new ArrayList<>(participantCount);
     for (ShardEffects effects = local.next; effects != null; effects = effects.next) {
-      LinkCommand.Apply apply = new LinkCommand.Apply(attemptId, effects.createEffects(), null);
-      parts.add(
-          new Execution.Part(
-              effects.shard,
-              !effects.puts.isEmpty(),
-              EncodedCommand.encode(new LinkCommand.Commit(apply, position), buffer)));
+      parts.add(Execution.Part.encode(effects.shard, effects.createEffects(), buffer));
     }
     return new Command.Execute(
         attemptId,
