@@ -1,5 +1,7 @@
 # Gateways and cycles
 
+**Partly replaced.** A [pool of threads](loop-pool.md) has replaced the server's fixed threads, its pacing and its spinning.
+
 ## Problem
 
 Release 0.1 (4f8c142) spent 445 to 460 µs of server CPU on a dispatch task. Every client had a connection to every server, and every

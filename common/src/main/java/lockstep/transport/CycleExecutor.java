@@ -1,7 +1,7 @@
 package lockstep.transport;
 
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Netty's loop with Lockstep's cycle: poll the sockets, run the tasks that are queued by then, and
  * run the end-of-cycle tasks. Neither sockets nor tasks can starve the other.
  */
-final class CycleExecutor extends SingleThreadIoEventLoop {
+class CycleExecutor extends SingleThreadIoEventLoop {
   /** Time for which a cycle also runs the tasks that arrive after its poll. */
   private static final long LATE_TASK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
@@ -21,21 +21,16 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
 
   final RequestPacer requestPacer = new RequestPacer();
 
-  /** This loop's thread, while it does not poll. */
-  private volatile @Nullable Thread pausedThread;
-
-  private Runnable onResumed = CycleExecutor::doNothing;
-  private long resumeNanos;
   private long idleStartNanos;
   private boolean hasWorked;
   private int dueTaskCount;
   private long pollEndNanos;
 
-  CycleExecutor(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
+  CycleExecutor(ThreadFactory threadFactory) {
     super(
         null,
         threadFactory,
-        ioHandlerFactory,
+        NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         MAX_TASK_MILLIS);
@@ -46,65 +41,24 @@ final class CycleExecutor extends SingleThreadIoEventLoop {
     hasWorked = true;
   }
 
-  /** As {@link EventLoop#pausePolling}. */
-  void pausePolling(long durationNanos, Runnable onResumed) {
-    this.onResumed = onResumed;
-    resumeNanos = System.nanoTime() + durationNanos;
-    pausedThread = Thread.currentThread();
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    Thread thread = pausedThread;
-    if (thread == null || inEventLoop()) {
-      super.execute(task);
-      return;
-    }
-    lazyExecute(task);
-    if (pausedThread != null) {
-      LockSupport.unpark(thread);
-    } else {
-      super.execute(CycleExecutor::doNothing);
-    }
-  }
-
   @Override
   protected int runIo() {
     long sleepNanos = requestPacer.finishCycle(System.nanoTime() - pollEndNanos);
     if (sleepNanos > 0) {
       LockSupport.parkNanos(sleepNanos);
     }
-    int eventCount = 0;
-    if (awaitEndOfPause()) {
-      if (hasWorked) {
-        hasWorked = false;
-        idleStartNanos = System.nanoTime();
-      }
-      if (!hasTasks() && Spinning.trySpin(idleStartNanos)) {
-        // A poll does not block while a task is queued.
-        addTask(CycleExecutor::doNothing);
-      }
-      eventCount = super.runIo();
+    if (hasWorked) {
+      hasWorked = false;
+      idleStartNanos = System.nanoTime();
     }
+    if (!hasTasks() && Spinning.trySpin(idleStartNanos)) {
+      // A poll does not block while a task is queued.
+      addTask(CycleExecutor::doNothing);
+    }
+    int eventCount = super.runIo();
     dueTaskCount = pendingTasks();
     pollEndNanos = System.nanoTime();
     return eventCount;
-  }
-
-  /** Returns false if a task has arrived first. */
-  private boolean awaitEndOfPause() {
-    if (pausedThread == null) {
-      return true;
-    }
-    for (long nanos; (nanos = resumeNanos - System.nanoTime()) > 0; ) {
-      if (hasTasks()) {
-        return false;
-      }
-      LockSupport.parkNanos(nanos);
-    }
-    pausedThread = null;
-    addTask(onResumed);
-    return true;
   }
 
   @Override

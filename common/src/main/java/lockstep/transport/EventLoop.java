@@ -2,7 +2,7 @@ package lockstep.transport;
 
 import java.util.concurrent.Executor;
 
-/** One thread of control and its clock. The simulator and Netty each implement it. */
+/** One thread of control and its clock. In a {@link LoopPool} it moves between threads. */
 public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences between readings on one process have meaning. */
   long nanoTime();
@@ -12,9 +12,9 @@ public interface EventLoop extends Executor {
     return System.currentTimeMillis();
   }
 
-  /** Returns the CPU time of the loop's thread; by default it never waits. Called on the loop. */
-  default long getCpuNanos() {
-    return nanoTime();
+  /** Returns the total time in which the loop had work but no CPU. Called on the loop. */
+  default long getCpuWaitNanos() {
+    return 0;
   }
 
   /**
@@ -34,14 +34,6 @@ public interface EventLoop extends Executor {
 
   /** Runs {@code task} on this loop once {@code delayNanos} have passed. Thread-safe. */
   void schedule(long delayNanos, Runnable task);
-
-  /**
-   * Stops reading from sockets for {@code durationNanos}, and runs {@code onResumed} after the
-   * frames that the next poll finds. Tasks still run, and timers may wait. Called on the loop.
-   */
-  default void pausePolling(long durationNanos, Runnable onResumed) {
-    schedule(durationNanos, onResumed);
-  }
 
   /**
    * Asks the busy threads of this process to poll for a moment instead of sleeping, because a

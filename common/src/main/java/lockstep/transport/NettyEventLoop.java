@@ -1,14 +1,9 @@
 package lockstep.transport;
 
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.local.LocalIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -32,33 +27,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param failureHandler receives, on the loop, whatever a task or a connection handler throws
    */
   public NettyEventLoop(String threadName, long stackBytes, Consumer<Throwable> failureHandler) {
-    this(threadName, stackBytes, failureHandler, NioIoHandler.newFactory());
+    this(
+        new CycleExecutor(
+            task -> {
+              Thread thread = new FastThreadLocalThread(null, task, threadName, stackBytes);
+              thread.setDaemon(true);
+              return thread;
+            }),
+        failureHandler);
   }
 
-  private NettyEventLoop(
-      String threadName,
-      long stackBytes,
-      Consumer<Throwable> failureHandler,
-      IoHandlerFactory ioHandlerFactory) {
+  NettyEventLoop(CycleExecutor executor, Consumer<Throwable> failureHandler) {
+    this.executor = executor;
     this.failureHandler = failureHandler;
-    ThreadFactory threadFactory =
-        task -> {
-          Thread thread = new FastThreadLocalThread(null, task, threadName, stackBytes);
-          thread.setDaemon(true);
-          return thread;
-        };
-    executor = new CycleExecutor(threadFactory, ioHandlerFactory);
-  }
-
-  /** Creates a loop that can have no connection, and is cheaper to wake. */
-  public static NettyEventLoop createWithoutSockets(
-      String threadName, long stackBytes, Consumer<Throwable> failureHandler) {
-    return new NettyEventLoop(threadName, stackBytes, failureHandler, LocalIoHandler.newFactory());
-  }
-
-  @Override
-  public void pausePolling(long durationNanos, Runnable onResumed) {
-    executor.pausePolling(durationNanos, () -> runTask(onResumed));
   }
 
   @Override
@@ -79,11 +60,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long nanoTime() {
     return System.nanoTime();
-  }
-
-  @Override
-  public long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   /** {@inheritDoc} A loop that is closed drops the task. */

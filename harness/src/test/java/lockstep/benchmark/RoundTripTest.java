@@ -43,7 +43,7 @@ class RoundTripTest {
     if (Files.exists(Path.of("/proc/self/schedstat"))) {
       // ThreadRecord classifies kernel time by these names.
       assertThat(result.get("threads").toString())
-          .contains("node-2-network", "node-2-control", "node-2-wal", "proxy-loop");
+          .contains("node-2-worker", "node-2-control", "proxy-loop");
     }
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the hand-overs that give each node the same number of leaders, and that relieve an
- * overloaded event loop. Utilization varies with the speed of a host, so below {@link
+ * overloaded node or event loop. Utilization varies with the speed of a host, so below {@link
  * #OVERLOAD_UTILIZATION} it causes no move. One instance makes one plan.
  */
 public final class LeaderPlanner {
@@ -30,11 +31,13 @@ public final class LeaderPlanner {
    * A hand-over for balance.
    *
    * @param imbalance by how much the source would still lead more shards than the target does, as a
-   *     fraction of the mean number; infinite if the move relieves an overloaded loop
+   *     fraction of the mean number; infinite if the move relieves an overload
    */
   public record Move(PlacementChange change, double imbalance, double utilization) {}
 
-  /** The utilization of an event loop above which its queue dominates its latency. */
+  /**
+   * The utilization of a loop, or of a node's cores, above which its queue dominates its latency.
+   */
   private static final double OVERLOAD_UTILIZATION = 0.6;
 
   /**
@@ -68,13 +71,20 @@ public final class LeaderPlanner {
       }
     }
 
-    double getLoopUtilization(int shard) {
-      return loopUtilizations[getLoopIndex(shard)];
+    /**
+     * Returns the utilization of the loop of {@code shard} or of the cores, whichever is higher,
+     * with {@code addedUtilization} on that loop. All that are safely low are equal.
+     */
+    double computeUtilization(int shard, double addedUtilization) {
+      double loopUtilization = loopUtilizations[getLoopIndex(shard)] + addedUtilization;
+      double coreUtilization =
+          (Arrays.stream(loopUtilizations).sum() + addedUtilization) / node.load().coreCount();
+      return Math.max(SAFE_UTILIZATION, Math.max(loopUtilization, coreUtilization));
     }
 
-    /** Returns the utilization with {@code shard} added. All that are safely low are equal. */
+    /** Returns the utilization with {@code shard} added. */
     double predictUtilization(int shard) {
-      return Math.max(SAFE_UTILIZATION, getLoopUtilization(shard) + getUtilization(shard));
+      return computeUtilization(shard, getUtilization(shard));
     }
 
     private int getLoopIndex(int shard) {
@@ -141,8 +151,7 @@ public final class LeaderPlanner {
   }
 
   private static double computeImbalance(int shard, NodePlan source, NodePlan target) {
-    double sourceUtilization = Math.max(SAFE_UTILIZATION, source.getLoopUtilization(shard));
-    double ratio = sourceUtilization / target.predictUtilization(shard);
+    double ratio = source.computeUtilization(shard, 0) / target.predictUtilization(shard);
     if (ratio > NOISE_FACTOR) {
       return Double.POSITIVE_INFINITY;
     }

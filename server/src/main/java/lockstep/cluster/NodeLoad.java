@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param peakDelayNanos how long its work has recently waited, at worst, for a CPU or for the disk
  * @param isSlow whether its delay is, or has recently been, far above that of the other nodes
+ * @param coreCount how many of its loops can run at one time
  * @param shards those that the node leads
  */
 public record NodeLoad(
     long uptimeNanos,
     long peakDelayNanos,
     boolean isSlow,
+    int coreCount,
     List<LoopLoad> loops,
     List<ShardLoad> shards,
     NodeCapacity capacity) {

@@ -36,9 +36,14 @@ public final class Placement {
     return new Membership(List.copyOf(members), members.size() + 1L);
   }
 
-  /** Returns the event loop of {@code shard}, such that each node's first leaders spread evenly. */
+  /**
+   * Returns the event loop of {@code shard}. Shards share one only if they outnumber the loops, and
+   * each node's first leaders then spread evenly.
+   */
   public static int getLoopIndex(ClusterDescriptor descriptor, int shard, int loopCount) {
-    return shard / descriptor.founders().size() % loopCount;
+    return descriptor.shardCount() <= loopCount
+        ? shard
+        : shard / descriptor.founders().size() % loopCount;
   }
 
   private static long countInZone(List<Founder> chosen, Founder candidate) {

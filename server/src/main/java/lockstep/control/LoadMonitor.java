@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class LoadMonitor {
   private static final double UTILIZATION_SMOOTHING = 0.1;
   private static final NodeLoad UNKNOWN_LOAD =
-      new NodeLoad(0, 0, false, List.of(new LoopLoad(0)), List.of(), NodeCapacity.UNKNOWN);
+      new NodeLoad(0, 0, false, 1, List.of(new LoopLoad(0)), List.of(), NodeCapacity.UNKNOWN);
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadMonitor.class);
 
   private final ShardLoops loops;
@@ -44,6 +44,7 @@ final class LoadMonitor {
   private final MovingMedian tickDelays = new MovingMedian(5);
 
   private final long tickNanos;
+  private final int coreCount;
   private long lastTickNanos;
 
   LoadMonitor(
@@ -57,6 +58,7 @@ final class LoadMonitor {
     this.broadcast = broadcast;
     directory = services.directory();
     detector = new SlownessDetector(services.timeouts(), nowNanos);
+    coreCount = services.environment().coreCount();
     startNanos = nowNanos;
     lastTickNanos = nowNanos;
     tickNanos = services.timeouts().getControlTickNanos();
@@ -122,6 +124,7 @@ final class LoadMonitor {
             nowNanos - startNanos,
             detector.getPeakDelayNanos(),
             detector.isSlow(),
+            coreCount,
             readings.stream().map(reading -> new LoopLoad(reading.followerUtilization())).toList(),
             loops.getHosts().stream()
                 .map(host -> host.getUsage().load())

@@ -19,7 +19,8 @@ import lockstep.transport.Network;
  * @param controlLoop runs failure detection and administration, and never a shipped function
  * @param networkLoop runs the connections of clients and peers, and never a shipped function
  * @param shardLoops run the replicas
- * @param walExecutor one thread, which writes and syncs the WAL
+ * @param coreCount how many of those loops can run at one time
+ * @param walExecutor a serial executor, which writes and syncs the WAL
  * @param backgroundExecutor runs the other blocking work, on any number of threads
  * @param freeDiskBytes a recent reading of the space that the data directory may still use; never
  *     blocks
@@ -30,6 +31,7 @@ public record NodeEnvironment(
     EventLoop controlLoop,
     EventLoop networkLoop,
     List<EventLoop> shardLoops,
+    int coreCount,
     Executor walExecutor,
     Executor backgroundExecutor,
     Network network,

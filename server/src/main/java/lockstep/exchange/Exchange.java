@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import lockstep.storage.WriteAheadLog;
@@ -18,11 +17,10 @@ import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves envelopes between the node's connections, its gateway and its shard loops, in cycles. A
- * cycle reads every socket, hands each loop its input, and once the loops have finished sends one
- * frame per peer and requests one sync. Clients get their frames while the loops work. The next
- * cycle starts with the next input, but not before {@link CyclePacer} allows it; a loop that is
- * late never delays it.
+ * Moves envelopes between the node's connections, its gateway and its shard loops, in cycles. After
+ * the network loop has read every socket, it hands each loop its input, requests one sync, and
+ * sends one frame per peer and per client, with whatever the loops have published since the last
+ * cycle.
  *
  * <p>A frame between nodes is a sequence of envelopes, and then the sender's synced WAL position as
  * 8 bytes. Runs on the network loop, unless noted.
@@ -39,41 +37,19 @@ public final class Exchange {
     void flushClients();
   }
 
-  /** Flushes when the loops that one cycle has woken have published their output. Thread-safe. */
-  final class Barrier {
-    private final AtomicInteger pendingCount = new AtomicInteger(1);
-
-    void register() {
-      pendingCount.incrementAndGet();
-    }
-
-    void arrive() {
-      if (pendingCount.decrementAndGet() == 0) {
-        loop.execute(flushTask);
-      }
-    }
-  }
-
   private final EventLoop loop;
   private final WriteAheadLog wal;
 
   private final InputSplitter splitter;
-  private final CyclePacer pacer;
   private final Outlet ownOutlet;
   private final Map<Integer, Outlet> outletsByNode = new ConcurrentHashMap<>();
   private final List<Outlet> peerOutlets = new ArrayList<>();
   private final Outbox outbox = new Outbox(this::requestCycle);
   private final Runnable cycleTask = this::runCycle;
-  private final Runnable flushTask = this::flush;
-  private final Runnable resumeTask = this::resume;
   private final Runnable outputTask = this::collectOutput;
   private final AtomicBoolean isOutputTaskQueued = new AtomicBoolean();
   private @Nullable Listener listener;
 
-  /** While true, output and wake-ups wait for the end of the cycle instead of waking a thread. */
-  private volatile boolean isPaused;
-
-  private volatile boolean hasOutput;
   private volatile boolean needsSync;
   private boolean isCycleRequested;
   private boolean isFlushDue;
@@ -86,7 +62,6 @@ public final class Exchange {
     this.wal = wal;
 
     splitter = new InputSplitter(getLoopIndex);
-    pacer = new CyclePacer(loop.nanoTime(), splitter::findMaxCommitLatencyNanos);
     ownOutlet = new Outlet(++lastOutletId, ownNodeId, null);
     outbox.setOutlet(ownNodeId, ownOutlet);
   }
@@ -105,10 +80,6 @@ public final class Exchange {
   /** Returns the outbox of the network loop. */
   public Outbox getOutbox() {
     return outbox;
-  }
-
-  public CyclePacer getPacer() {
-    return pacer;
   }
 
   /** Replaces the connection to {@code nodeId}, and closes the previous one. */
@@ -142,10 +113,8 @@ public final class Exchange {
     int length = frame.getRemainingBytes() - Long.BYTES;
     WireReader envelopes = new WireReader(frame.getBuffer(), frame.skip(length), length);
     positionObserver.accept(frame.readFixedLong());
-    Outlet outlet = outletsByNode.get(nodeId);
-    if (length > 0 && outlet != null) {
-      pacer.countPeer(outlet.mark);
-      pacer.countMessages(splitter.splitEnvelopes(nodeId, envelopes, getListener()));
+    if (length > 0 && outletsByNode.containsKey(nodeId)) {
+      splitter.splitEnvelopes(nodeId, envelopes, getListener());
       requestCycle();
     }
   }
@@ -157,7 +126,7 @@ public final class Exchange {
 
   /** Makes sure that {@link Listener#flushClients} is called. */
   public void requestFlush() {
-    if (!isFlushDue || isPaused) {
+    if (!isFlushDue) {
       requestCycle();
     }
   }
@@ -166,15 +135,8 @@ public final class Exchange {
   private void requestCycle() {
     if (!isCycleRequested) {
       isCycleRequested = true;
-      if (!isPaused) {
-        loop.executeAtEndOfCycle(cycleTask);
-      }
+      loop.executeAtEndOfCycle(cycleTask);
     }
-  }
-
-  /** Thread-safe. */
-  boolean isPaused() {
-    return isPaused;
   }
 
   /** Returns the outlet of {@code nodeId}, or null unless it has {@code outletId}. Thread-safe. */
@@ -185,18 +147,11 @@ public final class Exchange {
 
   /** Reports the end of a shard loop's cycle. Thread-safe. */
   void handleOutput(boolean hasMessages, boolean hasRecords) {
-    // The flags are set before the pause is read, and resume reads them after it has ended it.
-    if (hasMessages) {
-      hasOutput = true;
-    }
     if (hasRecords) {
       needsSync = true;
     }
-    if (!isPaused) {
-      syncIfNeeded();
-      if (hasMessages && isOutputTaskQueued.compareAndSet(false, true)) {
-        loop.execute(outputTask);
-      }
+    if ((hasMessages || hasRecords) && isOutputTaskQueued.compareAndSet(false, true)) {
+      loop.execute(outputTask);
     }
   }
 
@@ -206,85 +161,33 @@ public final class Exchange {
   }
 
   private void runCycle() {
-    long cycleNanos = pacer.startCycle(loop.nanoTime());
-    if (pacer.isServingOneCaller()) {
-      loop.requestSpinning();
-    }
-    isFlushDue = true;
-    outbox.publish();
-    receiveOwnMessages();
     isCycleRequested = false;
-    if (cycleNanos == 0) {
-      splitter.startLoops(null);
-      flush();
-      return;
-    }
-    isPaused = true;
-    loop.pausePolling(cycleNanos, resumeTask);
-    Barrier barrier = new Barrier();
-    splitter.startLoops(barrier);
-    barrier.arrive();
-    // These are many system calls, so they overlap the loops' work instead of following it.
-    getListener().flushClients();
-  }
-
-  private void resume() {
-    if (isFlushDue) {
-      flush();
-    }
-    isPaused = false;
-    if (isCycleRequested || hasOutput || needsSync || splitter.hasWork()) {
-      isCycleRequested = true;
-      loop.executeAtEndOfCycle(cycleTask);
-    }
-  }
-
-  private void flush() {
     isFlushDue = true;
-    hasOutput = false;
-    syncIfNeeded();
-    outbox.publish();
-    for (int index = 0; index < peerOutlets.size(); index++) {
-      Outlet outlet = peerOutlets.get(index);
-      if (outlet.connection != null && outlet.mailbox.getQueuedBytes() > 0) {
-        for (WireWriter chunk; (chunk = outlet.mailbox.poll()) != null; ) {
-          sendFrame(outlet.connection, chunk);
-        }
-      }
-    }
-    if (receiveOwnMessages()) {
-      requestCycle();
-    }
-    if (!isPaused) {
-      getListener().flushClients();
-    }
-    isFlushDue = false;
-  }
-
-  private void syncIfNeeded() {
     if (needsSync) {
       needsSync = false;
       wal.requestSync();
     }
+    outbox.publish();
+    for (WireWriter chunk; (chunk = ownOutlet.mailbox.poll()) != null; ) {
+      WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
+      splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener());
+    }
+    // The system calls come last, so that they can overlap the loops' work.
+    splitter.startLoops();
+    for (int index = 0; index < peerOutlets.size(); index++) {
+      Outlet outlet = peerOutlets.get(index);
+      for (WireWriter chunk; (chunk = outlet.mailbox.poll()) != null; ) {
+        sendFrame(Objects.requireNonNull(outlet.connection), chunk);
+      }
+    }
+    getListener().flushClients();
+    isFlushDue = false;
   }
 
   private void sendFrame(Connection connection, WireWriter envelopes) {
 
     envelopes.writeFixedLong(wal.getSyncedPosition());
     connection.send(envelopes.getBuffer(), envelopes.size());
-  }
-
-  /** Returns whether there were any. */
-  private boolean receiveOwnMessages() {
-    if (ownOutlet.mailbox.getQueuedBytes() == 0) {
-      return false;
-    }
-    for (WireWriter chunk; (chunk = ownOutlet.mailbox.poll()) != null; ) {
-
-      WireReader envelopes = new WireReader(chunk.getBuffer(), 0, chunk.size());
-      pacer.countMessages(splitter.splitEnvelopes(ownOutlet.nodeId, envelopes, getListener()));
-    }
-    return splitter.hasWork();
   }
 
   private Listener getListener() {

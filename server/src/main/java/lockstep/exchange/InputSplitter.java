@@ -7,7 +7,6 @@ import lockstep.memory.QueueLimits;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Copies envelopes to the input of their loops, without decoding them. */
 final class InputSplitter {
@@ -37,6 +36,7 @@ final class InputSplitter {
     void publish() {
       if (staged.size() > 0) {
         staged = port.input.add(staged);
+        port.requestWakeUp();
       }
     }
   }
@@ -53,11 +53,10 @@ final class InputSplitter {
     inputs.add(new Input(port));
   }
 
-  /** Stages the loops' envelopes, passes the others to {@code listener}, and counts all. */
-  int splitEnvelopes(int sourceNodeId, WireReader envelopes, Exchange.Listener listener) {
+  /** Stages the loops' envelopes, and passes the others to {@code listener}. */
+  void splitEnvelopes(int sourceNodeId, WireReader envelopes, Exchange.Listener listener) {
     byte[] buffer = envelopes.getBuffer();
-    int count = 0;
-    for (; envelopes.hasRemaining(); count++) {
+    while (envelopes.hasRemaining()) {
       int startOffset = envelopes.getOffset();
       MessageKind kind = MessageKind.decode(envelopes.readByte());
       int address = envelopes.readVarInt();
@@ -80,7 +79,6 @@ final class InputSplitter {
         throw new MalformedDataException("node " + sourceNodeId + " may not send " + kind);
       }
     }
-    return count;
   }
 
   /** Tells each loop, in the order of its input, that the outlet of {@code nodeId} has changed. */
@@ -93,27 +91,10 @@ final class InputSplitter {
     }
   }
 
-  long findMaxCommitLatencyNanos() {
-    return inputs.stream().mapToLong(input -> input.port.getCommitLatencyNanos()).max().orElse(0);
-  }
-
-  boolean hasWork() {
+  /** Hands each loop its input. */
+  void startLoops() {
     for (int index = 0; index < inputs.size(); index++) {
-      if (inputs.get(index).staged.size() > 0 || inputs.get(index).port.hasWork()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Hands each loop its input. {@code barrier}, if any, then waits for the loops that woke up. */
-  void startLoops(Exchange.@Nullable Barrier barrier) {
-    for (int index = 0; index < inputs.size(); index++) {
-      Input input = inputs.get(index);
-      input.publish();
-      if (input.port.hasWork()) {
-        input.port.startReading(barrier);
-      }
+      inputs.get(index).publish();
     }
   }
 }

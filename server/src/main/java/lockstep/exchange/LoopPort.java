@@ -6,17 +6,13 @@ import lockstep.transport.EventLoop;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One shard loop's side of the {@link Exchange}. Confined to that loop, unless noted. */
 public final class LoopPort {
   /** Time after which a loop with more input publishes the output that it has. */
-  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** The same in cycles that are not paced, where the next stage can start on it at once. */
-  private static final long UNPACED_SLICE_NANOS = Duration.ofNanos(250_000).toNanos();
+  private static final long SLICE_NANOS = Duration.ofNanos(500_000).toNanos();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LoopPort.class);
 
@@ -43,18 +39,9 @@ public final class LoopPort {
 
   final Mailbox input = new Mailbox();
 
-  /** Set from before {@link #readTask} is queued until it has found no more input. */
-  private final AtomicBoolean isReading = new AtomicBoolean();
+  /** Whether {@link #readTask} is queued and has not started. */
+  private final AtomicBoolean isReadQueued = new AtomicBoolean();
 
-  /** Whether the loop should run in the next cycle even if it has no input. */
-  private volatile boolean isWakeUpRequested;
-
-  private volatile long commitLatencyNanos;
-
-  /** The cycle that waits for this loop's output. Written before {@link #readTask} is queued. */
-  private Exchange.@Nullable Barrier barrier;
-
-  private Exchange.@Nullable Barrier reachedBarrier;
   private WireReader reader = new WireReader(new byte[0]);
   private int sourceNodeId;
   private boolean isEndOfCycleQueued;
@@ -70,16 +57,6 @@ public final class LoopPort {
     return outbox;
   }
 
-  /** Reports the recent commit latency of the loop's leaders, for the {@link CyclePacer}. */
-  public void setCommitLatencyNanos(long nanos) {
-    commitLatencyNanos = nanos;
-  }
-
-  /** Thread-safe. */
-  long getCommitLatencyNanos() {
-    return commitLatencyNanos;
-  }
-
   /** Calls {@link Receiver#finishCycle} once the loop has handled the input that is waiting. */
   public void requestEndOfCycle() {
     if (!isEndOfCycleQueued) {
@@ -88,11 +65,10 @@ public final class LoopPort {
     }
   }
 
-  /** Makes the loop run a cycle: now, or with the next cycle of a paced exchange. Thread-safe. */
+  /** Makes the loop read its input and finish a cycle. Thread-safe. */
   public void requestWakeUp() {
-    isWakeUpRequested = true;
-    if (!exchange.isPaused()) {
-      startReading(null);
+    if (isReadQueued.compareAndSet(false, true)) {
+      loop.execute(readTask);
     }
   }
 
@@ -101,41 +77,18 @@ public final class LoopPort {
     return reader.hasRemaining() || input.getQueuedBytes() > 0;
   }
 
-  /** Thread-safe. */
-  boolean hasWork() {
-    return isWakeUpRequested || input.getQueuedBytes() > 0;
-  }
-
-  /** Wakes the loop unless it is still reading; only then does {@code cycle} await it. */
-  void startReading(Exchange.@Nullable Barrier cycle) {
-    if (isReading.compareAndSet(false, true)) {
-      barrier = cycle;
-      if (cycle != null) {
-        cycle.register();
-      }
-      loop.execute(readTask);
-    }
-  }
-
   private void readInput() {
-    isWakeUpRequested = false;
+    isReadQueued.set(false);
     requestEndOfCycle();
     long startNanos = receiver.readClock();
-    long sliceNanos = exchange.isPaused() ? SLICE_NANOS : UNPACED_SLICE_NANOS;
     while (reader.hasRemaining() || takeChunk()) {
       readEnvelope();
-      if (receiver.readClock() - startNanos > sliceNanos) {
-        loop.schedule(1, readTask);
+      if (receiver.readClock() - startNanos > SLICE_NANOS) {
+        if (isReadQueued.compareAndSet(false, true)) {
+          loop.schedule(1, readTask);
+        }
         return;
       }
-    }
-    if (reachedBarrier != null) {
-      reachedBarrier.arrive();
-    }
-    reachedBarrier = barrier;
-    isReading.set(false);
-    if (input.getQueuedBytes() > 0 || (isWakeUpRequested && !exchange.isPaused())) {
-      startReading(null);
     }
   }
 
@@ -174,9 +127,5 @@ public final class LoopPort {
     boolean needsSync = receiver.finishCycle();
     isEndOfCycleQueued = false;
     exchange.handleOutput(outbox.publish(), needsSync);
-    if (reachedBarrier != null) {
-      reachedBarrier.arrive();
-      reachedBarrier = null;
-    }
   }
 }

@@ -42,11 +42,12 @@ final class Mailbox {
   }
 
   /** Removes the oldest chunk, which is valid until the next call. */
-  synchronized @Nullable WireWriter poll() {
-    WireWriter chunk = chunks.poll();
-    if (chunk == null) {
-      return null;
-    }
+  @Nullable WireWriter poll() {
+    return queuedBytes == 0 ? null : removeChunk();
+  }
+
+  private synchronized WireWriter removeChunk() {
+    WireWriter chunk = chunks.remove();
     queuedBytes -= chunk.size();
     if (chunk.size() > MAX_COPIED_BYTES) {
       return chunk;

@@ -2,7 +2,6 @@ package lockstep.gateway;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import lockstep.exchange.CyclePacer;
 import lockstep.exchange.InboundSession;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -45,7 +44,6 @@ public final class ClientConnection implements InboundSession {
   private final Gateway gateway;
   private final EventLoop loop;
   private final Connection connection;
-  private final CyclePacer.Mark mark = new CyclePacer.Mark();
 
   /** The frames that have not been decoded, with all of a frame that is still arriving. */
   private final MemoryAccount undecoded;
@@ -192,7 +190,6 @@ public final class ClientConnection implements InboundSession {
   }
 
   private void forward(int shard, byte[] buffer, int offset, int length) {
-    gateway.getPacer().countClient(mark);
     ShardRoute route = gateway.getRoute(shard);
     if (route.leader() != null) {
       upstreams.forward(route.leader(), shard, buffer, offset, length);

@@ -14,7 +14,6 @@ import java.util.function.IntPredicate;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
-import lockstep.exchange.CyclePacer;
 import lockstep.exchange.Exchange;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
@@ -182,10 +181,6 @@ public final class Gateway implements Exchange.Listener {
 
   Outbox getOutbox() {
     return exchange.getOutbox();
-  }
-
-  CyclePacer getPacer() {
-    return exchange.getPacer();
   }
 
   void scheduleFlush(ClientConnection client) {

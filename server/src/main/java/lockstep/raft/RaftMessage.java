@@ -8,8 +8,13 @@ public sealed interface RaftMessage {
   /** Returns the sender's term, except in a pre-vote and its grant, where it is the next term. */
   long term();
 
-  /** A message that only the leader of {@link #term} sends. */
-  sealed interface LeaderMessage extends RaftMessage {}
+  /**
+   * Returns whether only the leader of {@link #term} sends this message. Before JDK 23, a test
+   * against a second interface would write a field that all threads read.
+   */
+  default boolean isFromLeader() {
+    return this instanceof Append || this instanceof TimeoutNow || this instanceof SnapshotRequired;
+  }
 
   /**
    * AppendEntries; a heartbeat if {@code entries} is empty.
@@ -25,7 +30,7 @@ public sealed interface RaftMessage {
       List<LogEntry> entries,
       long commitIndex,
       long readRound)
-      implements LeaderMessage {}
+      implements RaftMessage {}
 
   /**
    * The follower's log equals the leader's up to {@code matchIndex}.
@@ -53,14 +58,14 @@ public sealed interface RaftMessage {
 
   /** Tells a follower to start an election without a pre-vote (section 3.10). */
   @Tag(5)
-  record TimeoutNow(long term) implements LeaderMessage {}
+  record TimeoutNow(long term) implements RaftMessage {}
 
   /**
    * The heartbeat for a follower that must get the entries up to {@code baseIndex} as a snapshot.
    */
   @Tag(6)
   record SnapshotRequired(long term, long baseIndex, long commitIndex, long readRound)
-      implements LeaderMessage {}
+      implements RaftMessage {}
 
   /**
    * Entries that the leader of {@code term} appended after the last entry of a candidate, relayed

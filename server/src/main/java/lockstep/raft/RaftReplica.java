@@ -5,7 +5,6 @@ import java.util.function.Supplier;
 import lockstep.invariant.Invariants;
 import lockstep.raft.RaftMessage.Append;
 import lockstep.raft.RaftMessage.AppendRejected;
-import lockstep.raft.RaftMessage.LeaderMessage;
 import lockstep.raft.RaftMessage.LogSuffix;
 import lockstep.raft.RaftMessage.SnapshotRequired;
 import lockstep.raft.RaftMessage.VoteReply;
@@ -172,11 +171,11 @@ public final class RaftReplica {
       enterTerm(message.term());
     }
     if (message.term() < getTerm()) {
-      if (message instanceof LeaderMessage) {
+      if (message.isFromLeader()) {
         state.send(source, new AppendRejected(getTerm(), 0, 0, 0));
       }
-    } else if (message instanceof LeaderMessage leaderMessage) {
-      handleLeaderMessage(source, leaderMessage);
+    } else if (message.isFromLeader()) {
+      handleLeaderMessage(source, message);
     } else if (message instanceof VoteRequest request) {
       handleVoteRequest(source, request);
     } else if (message instanceof LogSuffix suffix) {
@@ -303,7 +302,7 @@ public final class RaftReplica {
     stepDown();
   }
 
-  private void handleLeaderMessage(ReplicaAddress source, LeaderMessage message) {
+  private void handleLeaderMessage(ReplicaAddress source, RaftMessage message) {
     if (role instanceof LeaderRole) {
       throw new IllegalStateException(
           "replicas " + state.replicaId + " and " + source.replicaId() + " lead term " + getTerm());

@@ -133,7 +133,6 @@ public final class ShardLoop
     meter.handleTick(
         shard -> hostsByShard.get(shard).getLeadership() != null,
         getActivity().getCommitLatencies());
-    port.setCommitLatencyNanos(meter.getReading().commitLatencyNanos());
     clients.handleTick();
     context.getTimers().runDueTimers();
     hosts.forEach(ShardHost::handleTick);

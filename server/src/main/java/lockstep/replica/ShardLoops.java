@@ -17,11 +17,11 @@ public final class ShardLoops {
   private final ShardLoop[] owners;
 
   public ShardLoops(NodeServices services, Exchange exchange) {
-    int loopCount = services.environment().shardLoops().size();
+    ClusterDescriptor descriptor = services.directory().getDescriptor();
+    int loopCount = Math.min(descriptor.shardCount(), services.environment().shardLoops().size());
     for (int index = 0; index < loopCount; index++) {
       loops.add(new ShardLoop(index, services, exchange, hosts));
     }
-    ClusterDescriptor descriptor = services.directory().getDescriptor();
     owners = new ShardLoop[descriptor.shardCount()];
     for (int shard = 0; shard < owners.length; shard++) {
       owners[shard] = loops.get(Placement.getLoopIndex(descriptor, shard, loopCount));

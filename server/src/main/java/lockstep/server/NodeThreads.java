@@ -1,19 +1,18 @@
 package lockstep.server;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lockstep.sandbox.SandboxLimits;
 import lockstep.transport.EventLoop;
+import lockstep.transport.LoopPool;
 import lockstep.transport.NettyEventLoop;
-import lockstep.transport.SpinningTaskQueue;
 
 /**
  * The daemon threads of one run of a node. None is ever interrupted, which would close its files.
@@ -22,68 +21,59 @@ final class NodeThreads {
   private static final int BACKGROUND_THREAD_COUNT = 8;
   private static final long STOP_TIMEOUT_SECONDS = 60;
 
-  private final String namePrefix;
-  private final Consumer<Throwable> failureHandler;
-  private final List<NettyEventLoop> loops = new ArrayList<>();
-  private final List<ThreadPoolExecutor> pools = new ArrayList<>();
+  /** Each shard has a loop of its own, unless there are more shards than this and than cores. */
+  private static final int MIN_SHARD_LOOP_COUNT = 16;
 
+  private final String namePrefix;
+  private final NettyEventLoop controlLoop;
+  private final LoopPool workers;
+  private final List<EventLoop> shardLoops;
   private final Executor walExecutor;
-  private final Executor backgroundExecutor;
+  private final ThreadPoolExecutor backgroundPool;
 
   /** {@code failureHandler} receives whatever a task throws. */
-  NodeThreads(int nodeId, int shardLoopCount, Consumer<Throwable> failureHandler) {
-    this.namePrefix = "node-" + nodeId + "-";
-    this.failureHandler = failureHandler;
-
-    addLoop("control");
-    addLoop("network");
-    for (int index = 0; index < shardLoopCount; index++) {
-      loops.add(
-          NettyEventLoop.createWithoutSockets(
-              namePrefix + "loop-" + index, SandboxLimits.THREAD_STACK_BYTES, failureHandler));
-    }
-    walExecutor = addPool("wal", 1, new SpinningTaskQueue());
-    backgroundExecutor =
-        addPool("background", BACKGROUND_THREAD_COUNT, new LinkedBlockingQueue<>());
+  NodeThreads(int nodeId, int coreCount, Consumer<Throwable> failureHandler) {
+    namePrefix = "node-" + nodeId + "-";
+    long stackBytes = SandboxLimits.THREAD_STACK_BYTES;
+    controlLoop = new NettyEventLoop(namePrefix + "control", stackBytes, failureHandler);
+    workers = new LoopPool(namePrefix, coreCount, stackBytes, failureHandler);
+    shardLoops =
+        Stream.generate(workers::createLoop)
+            .limit(Math.max(MIN_SHARD_LOOP_COUNT, coreCount))
+            .toList();
+    walExecutor = workers.createBlockingExecutor();
+    backgroundPool = createBackgroundPool(namePrefix + "background", failureHandler);
   }
 
-  private void addLoop(String name) {
-    loops.add(
-        new NettyEventLoop(namePrefix + name, SandboxLimits.THREAD_STACK_BYTES, failureHandler));
-  }
-
-  private Executor addPool(String name, int threadCount, BlockingQueue<Runnable> queue) {
+  private static ThreadPoolExecutor createBackgroundPool(
+      String name, Consumer<Throwable> failureHandler) {
     ThreadFactory threadFactory =
         task -> {
-          Thread thread =
-              new Thread(null, task, namePrefix + name, SandboxLimits.THREAD_STACK_BYTES);
+          Thread thread = new Thread(null, task, name, SandboxLimits.THREAD_STACK_BYTES);
           thread.setDaemon(true);
           thread.setUncaughtExceptionHandler((source, failure) -> failureHandler.accept(failure));
           return thread;
         };
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            queue,
-            threadFactory,
-            new ThreadPoolExecutor.DiscardPolicy());
-    pools.add(pool);
-    return pool;
+    return new ThreadPoolExecutor(
+        BACKGROUND_THREAD_COUNT,
+        BACKGROUND_THREAD_COUNT,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        threadFactory,
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   EventLoop getControlLoop() {
-    return loops.get(0);
+    return controlLoop;
   }
 
   List<EventLoop> getShardLoops() {
-    return List.copyOf(loops.subList(2, loops.size()));
+    return shardLoops;
   }
 
   EventLoop getNetworkLoop() {
-    return loops.get(1);
+    return workers.getNetworkLoop();
   }
 
   Executor getWalExecutor() {
@@ -91,28 +81,27 @@ final class NodeThreads {
   }
 
   Executor getBackgroundExecutor() {
-    return backgroundExecutor;
+    return backgroundPool;
   }
 
   /** Queues {@code task} on every loop. */
   void executeOnAllLoops(Runnable task) {
-    loops.forEach(loop -> loop.execute(task));
+    controlLoop.execute(task);
+    getNetworkLoop().execute(task);
+    shardLoops.forEach(loop -> loop.execute(task));
   }
 
   /** Closes all connections, drops the queued blocking work, and waits for the threads to end. */
   void stop() throws IOException {
-    loops.forEach(NettyEventLoop::close);
-    for (ThreadPoolExecutor pool : pools) {
-      pool.shutdown();
-      pool.getQueue().clear();
-      // A worker that saw the last queued task keeps waiting for it until it is woken again.
-      pool.shutdown();
-    }
-    boolean hasStopped = loops.stream().allMatch(NettyEventLoop::isTerminated);
+    controlLoop.close();
+    boolean hasStopped = controlLoop.isTerminated();
     try {
-      for (ThreadPoolExecutor pool : pools) {
-        hasStopped &= pool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      }
+      hasStopped &= workers.close(TimeUnit.SECONDS.toNanos(STOP_TIMEOUT_SECONDS));
+      backgroundPool.shutdown();
+      backgroundPool.getQueue().clear();
+      // A worker that saw the last queued task keeps waiting for it until it is woken again.
+      backgroundPool.shutdown();
+      hasStopped &= backgroundPool.awaitTermination(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       hasStopped = false;

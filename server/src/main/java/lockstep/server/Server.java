@@ -227,6 +227,7 @@ public final class Server implements Closeable {
               threads.getControlLoop(),
               threads.getNetworkLoop(),
               threads.getShardLoops(),
+              configuration.eventLoopCount(),
               configuration.httpAddress() == null
                   ? threads.getWalExecutor()
                   : monitor.measureTasks(threads.getWalExecutor()),

@@ -43,9 +43,7 @@ public record ServerConfiguration(
 
   /** Applies the defaults to {@code file}, and checks every value. */
   public static ServerConfiguration parse(ConfigurationFile file) throws ConfigurationException {
-    // The other cores run the network stack, the WAL, snapshots and the garbage collector.
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int loopCount = Math.max(1, coreCount < 6 ? coreCount * 3 / 4 : coreCount / 2);
     return new ServerConfiguration(
         file.getRequiredValue(Setting.DATA_DIRECTORY, file::resolvePath, "/var/lib/lockstep"),
         file.getValue(
@@ -57,7 +55,7 @@ public record ServerConfiguration(
         file.getValue(
             Setting.EVENT_LOOP_COUNT,
             createIntParser(1, 128),
-            Math.min(loopCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
+            Math.min(coreCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
         parseNodeOptions(file, Runtime.getRuntime().maxMemory()),
         new ShardOptions(parseTimeouts(file)),
         parseSandboxLimits(file));

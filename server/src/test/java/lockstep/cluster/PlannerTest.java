@@ -44,6 +44,7 @@ class PlannerTest {
   private long spareDiskBytes = 1L << 30;
   private int addedReplicaCount;
   private int transferCount;
+  private int coreCount = LOOP_COUNT;
 
   private void createCluster(int nodeCount, int zoneCount) {
     IntStream.range(0, nodeCount).forEach(node -> addNode("zone-" + node % zoneCount));
@@ -128,6 +129,7 @@ class PlannerTest {
                             uptimesByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
                             0,
                             slowNodeIds.contains(node.nodeId()),
+                            coreCount,
                             loops,
                             List.of(),
                             NodeCapacity.UNKNOWN)))
@@ -303,6 +305,21 @@ class PlannerTest {
     assertThat(routes)
         .filteredOn(route -> route.isLedBy(0) && route.shard() / 5 % LOOP_COUNT == 10 / 5)
         .hasSize(1);
+  }
+
+  @Test
+  void relievesANodeWhoseLoopsTogetherOverloadItsCores() {
+    createCluster(4, 4);
+    coreCount = 2;
+    IntStream.range(0, SHARD_COUNT)
+        .forEach(shard -> loads.set(shard, getLeader(shard) == 0 ? 0.1 : 0.01));
+    runUntilSettled();
+    double load =
+        routes.stream()
+            .filter(route -> route.isLedBy(0))
+            .mapToDouble(route -> loads.get(route.shard()))
+            .sum();
+    assertThat(load / coreCount).isLessThan(0.61);
   }
 
   @Test

@@ -36,6 +36,7 @@ class SlownessDetectorTest {
                           0,
                           node.getPeakDelayNanos(),
                           node.isSlow(),
+                          1,
                           List.of(),
                           List.of(),
                           NodeCapacity.UNKNOWN))

@@ -26,28 +26,27 @@ class ExchangeRaceTest {
   private static final int NODE_ID = 0;
 
   @Test
-  void replyOfALoopThatNoCycleAwaitsIsSentAndSynced() {
+  void outputThatIsPublishedDuringACycleIsSentAndSynced() {
     checkInterleavings(
-        /* isPaced= */ true,
         node -> {
           node.networkLoop.runTask();
           node.shardLoop.runTask();
-          // The cycle has flushed. Its end now races with the output of the shard loop.
-          node.networkLoop.runTask();
+          // An earlier report is queued, so its cycle races with the output of the shard loop.
+          node.exchange.handleOutput(/* hasMessages= */ true, /* hasRecords= */ false);
         });
   }
 
   @Test
   void messageForALoopThatStopsReadingIsHandled() {
-    checkInterleavings(/* isPaced= */ false, node -> {});
+    checkInterleavings(node -> {});
   }
 
   /** Sends a message to a loop that is awake, runs {@code setUp}, and then both loops at once. */
-  private static void checkInterleavings(boolean isPaced, Consumer<EchoNode> setUp) {
+  private static void checkInterleavings(Consumer<EchoNode> setUp) {
     Lincheck.runConcurrentTest(
         INTERLEAVING_COUNT,
         () -> {
-          EchoNode node = new EchoNode(isPaced);
+          EchoNode node = new EchoNode();
           node.port.requestWakeUp();
           node.sendMessage(1);
           setUp.accept(node);
@@ -74,7 +73,6 @@ class ExchangeRaceTest {
   private static final class QueueLoop implements EventLoop {
     final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
-    long nowNanos;
 
     boolean runTask() {
       Runnable task = (tasks.isEmpty() ? timers : tasks).poll();
@@ -84,16 +82,14 @@ class ExchangeRaceTest {
       return task != null;
     }
 
-    /**
-     * A paced network loop starts cycles for as long as a shard loop has input, so this is bounded.
-     */
+    /** The limit keeps the interleavings few. */
     void runTasks() {
       for (int count = 0; count < 3 && runTask(); count++) {}
     }
 
     @Override
     public long nanoTime() {
-      return nowNanos;
+      return 0;
     }
 
     @Override
@@ -117,18 +113,10 @@ class ExchangeRaceTest {
     volatile int appendedCount;
     volatile int syncedCount;
 
-    EchoNode(boolean isPaced) {
+    EchoNode() {
       exchange = new Exchange(NODE_ID, networkLoop, createWal(), shard -> 0);
       exchange.setListener(new Gateway());
       port = exchange.addPort(shardLoop, new Echo());
-      if (isPaced) {
-        port.setCommitLatencyNanos(10_000_000);
-        for (int index = 0; index < 10; index++) {
-          exchange.getPacer().countClient(new CyclePacer.Mark());
-        }
-        networkLoop.nowNanos = 10_000_000;
-      }
-      assertEquals(isPaced, exchange.getPacer().startCycle(networkLoop.nowNanos) > 0);
     }
 
     private WriteAheadLog createWal() {

@@ -28,6 +28,7 @@ import lockstep.simulation.environment.Host;
 import lockstep.simulation.environment.ProcessKilledError;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedDisk;
+import lockstep.simulation.environment.SimulatedLoop;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
 import lockstep.simulation.environment.SimulatedTmpfs;
@@ -312,12 +313,16 @@ public final class SimulatedServer {
             .toList();
     ProcessSupervisor supervisor = new ProcessSupervisor(started);
     memory = options.limits().createMemoryBudget();
+    SimulatedLoop walThread = started.createThread(disk::drawLatency);
+    SimulatedLoop networkLoop = started.createLoop();
+    networkLoop.setCycleCondition(walThread::hasWork);
     NodeEnvironment environment =
         new NodeEnvironment(
             started.createLoop(),
-            started.createLoop(),
+            networkLoop,
             shardLoops,
-            disk.createSyncingThread(started),
+            /* coreCount= */ shardLoops.size(),
+            disk.allowBlockingSyncs(walThread),
             background,
             network.attachProcess(host, started),
             disk.mount(started),

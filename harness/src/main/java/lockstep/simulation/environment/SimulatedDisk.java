@@ -81,7 +81,11 @@ public final class SimulatedDisk {
    * lock during those.
    */
   public Executor createSyncingThread(SimulatedProcess process) {
-    Executor thread = process.createThread(this::drawLatency);
+    return allowBlockingSyncs(process.createThread(this::drawLatency));
+  }
+
+  /** As {@link #createSyncingThread}, for a {@code thread} that waits for {@link #drawLatency}. */
+  public Executor allowBlockingSyncs(Executor thread) {
     return task ->
         thread.execute(
             () -> {

@@ -1,8 +1,10 @@
 package lockstep.simulation.environment;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import lockstep.transport.EventLoop;
+import lockstep.transport.LoopPool;
 
 /**
  * A thread that works in turns, like a Netty loop: the pending socket events, then a random number
@@ -18,8 +20,9 @@ public final class SimulatedLoop implements EventLoop {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Runnable turnTask = this::runTurn;
   private boolean isTurnPending;
-  private boolean isPollingPaused;
-  private long cpuNanos;
+  private long lastTurnTime;
+  private BooleanSupplier isCycleOpen = () -> false;
+  private long cpuWaitNanos;
 
   /** The virtual time at which the work that has been charged ends. */
   private long busyUntilTime;
@@ -40,13 +43,13 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
-  public long getCpuNanos() {
-    return cpuNanos;
+  public long getCpuWaitNanos() {
+    return cpuWaitNanos;
   }
 
   /** Charges {@code nanos} of CPU time, which take {@code durationNanos}, to the current turn. */
   void addWork(long nanos, long durationNanos) {
-    cpuNanos += nanos;
+    cpuWaitNanos += durationNanos - nanos;
     busyUntilTime = process.scheduler.getTime() + getRemainingWorkNanos() + durationNanos;
   }
 
@@ -79,16 +82,13 @@ public final class SimulatedLoop implements EventLoop {
         });
   }
 
-  @Override
-  public void pausePolling(long durationNanos, Runnable onResumed) {
-    isPollingPaused = true;
-    schedule(
-        durationNanos,
-        () -> {
-          isPollingPaused = false;
-          runQueued(socketEvents, socketEvents.size());
-          execute(onResumed);
-        });
+  /** Like the network loop of a {@link LoopPool}, waits for the deadline of an open cycle. */
+  public void setCycleCondition(BooleanSupplier isCycleOpen) {
+    this.isCycleOpen = isCycleOpen;
+  }
+
+  public boolean hasWork() {
+    return isTurnPending;
   }
 
   void addSocketEvent(Runnable event) {
@@ -99,19 +99,25 @@ public final class SimulatedLoop implements EventLoop {
   private void requestTurn() {
     if (!isTurnPending) {
       isTurnPending = true;
-      process.schedule(getRemainingWorkNanos() + wakeUpDelay.getAsLong(), turnTask);
+      long cycleNanos =
+          isCycleOpen.getAsBoolean()
+              ? lastTurnTime + LoopPool.MAX_CYCLE_NANOS - process.scheduler.getTime()
+              : 0;
+      process.schedule(
+          Math.max(cycleNanos, getRemainingWorkNanos() + wakeUpDelay.getAsLong()), turnTask);
     }
   }
 
   private void runTurn() {
+    lastTurnTime = process.scheduler.getTime();
     // A loop that was interrupted after its poll runs its timers before it sees newer frames.
     int choice = process.scheduler.getRandom().nextInt(8 * MAX_TASKS_PER_TURN);
-    if (!isPollingPaused && (tasks.isEmpty() || choice >= MAX_TASKS_PER_TURN)) {
+    if (tasks.isEmpty() || choice >= MAX_TASKS_PER_TURN) {
       runQueued(socketEvents, socketEvents.size());
     }
     runQueued(tasks, 1 + choice % MAX_TASKS_PER_TURN);
     isTurnPending = false;
-    if (!tasks.isEmpty() || (!isPollingPaused && !socketEvents.isEmpty())) {
+    if (!tasks.isEmpty() || !socketEvents.isEmpty()) {
       requestTurn();
     }
   }

@@ -41,7 +41,7 @@ public final class LoopMeter {
   private long clockNanos;
   private long busyNanos;
   private long lastTickNanos;
-  private long lastCpuNanos;
+  private long lastCpuWaitNanos;
 
   LoopMeter(EventLoop loop, int shardCount, long tickNanos) {
     this.loop = loop;
@@ -78,10 +78,9 @@ public final class LoopMeter {
 
   public void handleTick(IntPredicate isLed, LatencyHistogram commitLatencies) {
     long elapsedNanos = Math.max(1, clockNanos - lastTickNanos);
-    long cpuNanos = loop.getCpuNanos();
+    long cpuWaitNanos = loop.getCpuWaitNanos();
     // The loop's own work is subtracted, because that would delay any other node as much.
-    long waitNanos = Math.max(elapsedNanos - tickNanos, busyNanos) - (cpuNanos - lastCpuNanos);
-    delays.add(Math.max(0, waitNanos));
+    delays.add(Math.max(0, elapsedNanos - tickNanos - busyNanos) + cpuWaitNanos - lastCpuWaitNanos);
     double followerUtilization = (double) distributeBusyTime(isLed) / elapsedNanos;
     double previous = reading.followerUtilization();
     double weight = (double) elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
@@ -91,7 +90,7 @@ public final class LoopMeter {
             previous + weight * (followerUtilization - previous),
             estimateCommitNanos(commitLatencies.getCounts()));
     lastTickNanos = clockNanos;
-    lastCpuNanos = cpuNanos;
+    lastCpuWaitNanos = cpuWaitNanos;
     busyNanos = 0;
   }
 

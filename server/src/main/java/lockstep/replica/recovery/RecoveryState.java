@@ -100,7 +100,7 @@ public final class RecoveryState {
   /** Returns whether Raft may handle {@code message}, which can also show a divergence. */
   public boolean checkMessage(int sourceNodeId, long historyId, RaftMessage message) {
     if (!isDiverged && forkDetector.isOtherHistory(historyId)) {
-      handleOtherHistory(sourceNodeId, historyId, message instanceof RaftMessage.LeaderMessage);
+      handleOtherHistory(sourceNodeId, historyId, message.isFromLeader());
       return false;
     }
     lostCommitGuard.handleTerm(message.term());

@@ -46,7 +46,7 @@ public final class RemovalCheck {
     if (message instanceof RaftMessage.SnapshotRequired && mayHaveTwoHistories()) {
       return !isConfirmed(message.term());
     }
-    return message instanceof RaftMessage.LeaderMessage && hasMissedSkippedTerms(message.term());
+    return message.isFromLeader() && hasMissedSkippedTerms(message.term());
   }
 
   /** Returns whether this replica's own commits show that it has the history of {@code route}. */

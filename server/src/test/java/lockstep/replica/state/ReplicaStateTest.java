@@ -91,6 +91,7 @@ class ReplicaStateTest {
             null,
             null,
             null,
+            1,
             null,
             Runnable::run,
             null,

@@ -1,0 +1,153 @@
+package lockstep.transport;
+
+import static lockstep.transport.LoopPool.MAX_CYCLE_NANOS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of a {@link LoopPool}: which loop gets the next turn, and when another thread is
+ * needed. A cycle is one turn of the network loop, and the turns that it causes. The next cycle
+ * starts when those have ended, or at the cycle's deadline. A thread is added only for work that
+ * would end after {@link #TARGET_NANOS}, so a light load has no hand-off, and a heavy one has large
+ * batches. journal/loop-pool.md has the measurements. Not thread-safe.
+ */
+final class CycleScheduler<T extends CycleScheduler.Loop> {
+  /** Well before the deadline, because the output of a turn that misses it waits a whole cycle. */
+  static final long TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  /** A longer turn, such as a slow function, delays no cycle and is not counted as using a core. */
+  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final int AVERAGED_TURN_COUNT = 4;
+
+  /** A source of turns, which never overlap. */
+  static class Loop {
+    /** Whether its turns mostly wait for the disk. They start first, and need no core. */
+    final boolean isBlocking;
+
+    /** A moving average of its turns, from 1 to {@link #TARGET_NANOS}. */
+    long expectedNanos = 1;
+
+    long startNanos;
+
+    Loop(boolean isBlocking) {
+      this.isBlocking = isBlocking;
+    }
+  }
+
+  private final T network;
+  private final int coreCount;
+  private final ArrayDeque<T> readyLoops = new ArrayDeque<>();
+  private final List<T> runningLoops = new ArrayList<>();
+  private long readyNanos;
+  private long cycleStartNanos;
+
+  /** Whether the network loop has had its turn, and waits for the end of the cycle. */
+  private boolean isCycleOpen = true;
+
+  CycleScheduler(T network, int coreCount, long nowNanos) {
+    this.network = network;
+    this.coreCount = coreCount;
+    cycleStartNanos = nowNanos - MAX_CYCLE_NANOS;
+  }
+
+  /** Queues a turn of {@code loop}, which is neither queued nor running. */
+  void addReadyLoop(T loop) {
+    readyNanos += loop.expectedNanos;
+    if (loop.isBlocking) {
+      readyLoops.addFirst(loop);
+    } else {
+      readyLoops.addLast(loop);
+    }
+  }
+
+  /** Returns the loop that a free thread is to run, or null if that thread should sleep. */
+  @Nullable T startTurn(long nowNanos) {
+    if (isCycleOverdue(nowNanos)
+        || (isCycleOpen && readyLoops.isEmpty() && countActiveTurns(nowNanos, true) == 0)) {
+      isCycleOpen = false;
+      addReadyLoop(network);
+    }
+    T loop = readyLoops.peek();
+    if (loop == null || (!loop.isBlocking && countActiveTurns(nowNanos, false) >= coreCount)) {
+      return null;
+    }
+    readyLoops.remove();
+    readyNanos -= loop.expectedNanos;
+    addRunningLoop(loop, nowNanos);
+    return loop;
+  }
+
+  private void addRunningLoop(T loop, long nowNanos) {
+    runningLoops.add(loop);
+    loop.startNanos = nowNanos;
+    if (loop.equals(network)) {
+      cycleStartNanos = nowNanos;
+    }
+  }
+
+  void finishTurn(T loop, long nowNanos) {
+    runningLoops.remove(loop);
+    long turnNanos = Math.max(1, Math.min(nowNanos - loop.startNanos, TARGET_NANOS));
+    loop.expectedNanos += (turnNanos - loop.expectedNanos) / AVERAGED_TURN_COUNT;
+    isCycleOpen |= loop.equals(network);
+  }
+
+  /** Returns whether the network loop, in its turn, may block until {@link #resumeNetwork}. */
+  boolean trySuspendNetwork() {
+    return readyLoops.isEmpty() && runningLoops.remove(network);
+  }
+
+  /** Starts the cycle again, after the network loop has waited for input. */
+  void resumeNetwork(long nowNanos) {
+    addRunningLoop(network, nowNanos);
+  }
+
+  /** Returns the time until the deadline of the open cycle, or 0 if there is none. */
+  long getRemainingNanos(long nowNanos) {
+    return isCycleOpen ? Math.max(0, cycleStartNanos + MAX_CYCLE_NANOS - nowNanos) : 0;
+  }
+
+  private boolean isCycleOverdue(long nowNanos) {
+    return isCycleOpen && nowNanos - cycleStartNanos >= MAX_CYCLE_NANOS;
+  }
+
+  /**
+   * Returns whether the queued turns, or the next cycle, would be late without one more thread.
+   *
+   * @param wakingCount the threads that will soon call {@link #startTurn}
+   */
+  boolean needsThread(long nowNanos, int wakingCount) {
+    long spareNanos = wakingCount * TARGET_NANOS;
+    for (int index = 0; index < runningLoops.size(); index++) {
+      T loop = runningLoops.get(index);
+      long remainingNanos = Math.max(0, loop.startNanos + loop.expectedNanos - nowNanos);
+      spareNanos += Math.max(0, cycleStartNanos + TARGET_NANOS - nowNanos - remainingNanos);
+    }
+    if (readyNanos + (isCycleOverdue(nowNanos) ? 1 : 0) <= spareNanos) {
+      return false;
+    }
+    int blockingCount = !readyLoops.isEmpty() && readyLoops.element().isBlocking ? 1 : 0;
+    return countActiveTurns(nowNanos, false) + wakingCount < coreCount + blockingCount;
+  }
+
+  boolean hasRunningLoops() {
+    return !runningLoops.isEmpty();
+  }
+
+  /** Counts the turns that have not stalled. */
+  private int countActiveTurns(long nowNanos, boolean includesBlocking) {
+    int count = 0;
+    for (int index = 0; index < runningLoops.size(); index++) {
+      T loop = runningLoops.get(index);
+      if ((includesBlocking || !loop.isBlocking) && nowNanos - loop.startNanos < STALL_NANOS) {
+        count++;
+      }
+    }
+    return count;
+  }
+}
