@@ -2,7 +2,7 @@
 
 ## Problem
 
-A profile of the saturated dispatch job at 0.3.0 put 14% of the servers' samples in `lockstep.wire`, 4% in `ObjectName`, 12% in evaluating calls,
+A profile of the saturated dispatch job put 14% of the servers' samples in `lockstep.wire`, 4% in `ObjectName`, 12% in evaluating calls,
 11% in applying entries on followers and 8% in the object table. These overlap. No method had more than 2.1%.
 
 ## Method
@@ -31,6 +31,16 @@ Before JDK 23 a class caches only the last interface that it was tested for. An 
 
 Java has no prefetch instruction. `RecordPrefetch` loads a batch in short loops whose iterations do not depend on each other, so the processor overlaps their misses.
 Followers and snapshots use it. A leader still looks up one object at a time.
+
+All changes together, in three pairs of runs at the same time on one core each, with the inlining limits of [the JIT](#the-jit) so that it finishes in time:
+
+| Replay, µs | Before | After | Allocated bytes |
+|---|---|---|---|
+| Dispatch | 8.6, 8.3, 11.2 | 6.7, 6.4, 8.6 | 9,398 to 8,154 |
+| A transfer through a hub | 4.6, 4.7, 6.4 | 2.6, 2.2, 3.5 | 6,924 to 3,639 |
+| A counter's swap | 0.53, 0.58, 0.75 | 0.53, 0.42, 0.75 | 887 to 871 |
+
+Two pairs of runs in sequence, with the servers' own options, could not resolve the change in dispatch. The gain on a cluster was not measured by itself.
 
 ## A busy atom with watchers
 
