@@ -46,6 +46,8 @@ tests:
       - {series: 'lockstep_replicas{job="lockstep",role="leader"}', values: 20+0x60}
       - {series: 'lockstep_channel_backlog_values{job="lockstep"}', values: 500+600x60}
       - {series: 'lockstep_certificate_expiry_timestamp_seconds{job="lockstep"}', values: 900000+0x60}
+      - {series: 'lockstep_topic_unacknowledged_bytes{job="lockstep"}', values: 600+0x60}
+      - {series: 'lockstep_topic_budget_bytes{job="lockstep"}', values: 1000+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
@@ -59,6 +61,7 @@ tests:
           - {labels: '{alertname="LockstepStuckKeys"}', value: 1}
           - {labels: '{alertname="LockstepRefusingWrites"}', value: 1}
           - {labels: '{alertname="LockstepDiskFilling"}', value: 1}
+          - {labels: '{alertname="LockstepTopicBudgetFilling"}', value: 1}
           - {labels: '{alertname="LockstepHeapFilling"}', value: 1}
           - {labels: '{alertname="LockstepSlowDisk"}', value: 1}
           - {labels: '{alertname="LockstepFrequentElections"}', value: 1}

@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will refuse writes within 4 hours."
           runbook: docs/operations.md#full-disk-or-heap
+      - alert: LockstepTopicBudgetFilling
+        expr: lockstep_topic_unacknowledged_bytes / lockstep_topic_budget_bytes > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A subscription lags, and {{ $labels.instance }} will refuse puts on topics."
+          runbook: docs/topics.md#the-disk-budget
       - alert: LockstepHeapFilling
         expr: lockstep_state_heap_bytes / lockstep_state_heap_limit_bytes > 0.8
         for: 5m

@@ -27,9 +27,29 @@
                       (dispatch! tasks task parcel-value)))
       (dispatch! tasks task parcel-value))))
 
-(defn- select-dispatch-function [^DispatchSettings settings]
+(defn- create-publishing-dispatch
+  "Returns `dispatch/dispatch!` with a put on a topic, whose only subscription is stopped."
+  [client prefix event-key]
+  (let [events (doto (lsa/topic client (str prefix "events")) (lsa/subscribe "export"))]
+    (fn [tasks task parcel-value]
+      (let [charge (dispatch/calculate-charge parcel-value task)]
+        (case (str event-key)
+          "CAPTURED" (ls/dosync
+                      (lsa/ack! tasks task)
+                      (lsa/put! events {:task (:id task) :parcel (:parcel task) :charge charge} {:key (:parcel task)})
+                      (dispatch/apply-task! task charge))
+          "COMPUTED" (ls/dosync
+                      (lsa/ack! tasks task)
+                      (let [driver (dispatch/apply-task! task charge)]
+                        (lsa/put! events {:task (:id task) :parcel (:parcel task) :charge charge}
+                                  {:key (+ (:id task) (:version driver))})
+                        driver)))))))
+
+(defn- select-dispatch-function [client prefix ^DispatchSettings settings]
   (cond-> (case (str (.mode settings))
-            "TRANSACTION" dispatch/dispatch!
+            "TRANSACTION" (if-let [event-key (.eventKey (.mix settings))]
+                            (create-publishing-dispatch client prefix event-key)
+                            dispatch/dispatch!)
             "STEPS" steps/dispatch!)
     (.plantedDefect settings) (plant-defect (.plantedDefect settings))))
 
@@ -58,8 +78,8 @@
   (when (some #(= :lockstep/unavailable (:type (ex-data %))) [failure (ex-cause failure)])
     (.recordRefusal log attempt)))
 
-(defn- create-blocking-handler [tasks counter ^DispatchSettings settings ^AttemptLog log]
-  (let [dispatch! (select-dispatch-function settings)]
+(defn- create-blocking-handler [client prefix tasks counter ^DispatchSettings settings ^AttemptLog log]
+  (let [dispatch! (select-dispatch-function client prefix settings)]
     (fn [task]
       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
             _ (sleep-and-record log attempt (.handlerMillis settings))
@@ -99,6 +119,6 @@
     (lsa/consume tasks
                  (if (= "ASYNC" (str (.mode settings)))
                    (create-async-handler tasks counter log)
-                   (create-blocking-handler tasks counter settings log))
+                   (create-blocking-handler client prefix tasks counter settings log))
                  {:concurrency (.concurrency settings)
                   :thread-factory virtual-thread-factory})))

@@ -17,6 +17,7 @@ import picocli.CommandLine.ParameterException;
       OperationCommand.TransferCommand.class,
       OperationCommand.PutCommand.class,
       OperationCommand.ChannelCommand.class,
+      OperationCommand.TopicCommand.class,
       FeaturesCommand.class,
       CompareCommand.class,
       FloorServerCommand.class,

@@ -80,6 +80,12 @@ final class DispatchCommand extends WorkloadCommand {
   @Option(names = "--handler-ms", paramLabel = "T", description = "Sleep in each task (default 0).")
   int handlerMillis;
 
+  @Option(
+      names = "--publish",
+      description =
+          "captured or computed: each transaction puts an event with such a key on a topic.")
+  DispatchSettings.@Nullable EventKey eventKey;
+
   @Option(names = "--plant", description = "duplicate or loss: a defect that must fail the audit.")
   DispatchSettings.@Nullable Defect plantedDefect;
 
@@ -115,6 +121,9 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(
         channelExponent >= 0 && channelExponent <= 10, "--channel-exponent must be 0 to 10");
     requireOption(countedShare >= 0 && countedShare <= 1, "--counted-share must be 0 to 1");
+    requireOption(
+        eventKey == null || mode == DispatchSettings.Mode.TRANSACTION,
+        "--publish needs --mode transaction");
     requireOption(handlerMillis >= 0, "--handler-ms must not be negative");
     requireOption(concurrency == null || concurrency >= 1, "--concurrency must be at least 1");
     requireOption(workerProcessCount >= 1, "--worker-processes must be at least 1");
@@ -190,7 +199,7 @@ final class DispatchCommand extends WorkloadCommand {
             (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
             (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
             channelCount,
-            new DispatchSettings.Mix(channelExponent, countedShare),
+            new DispatchSettings.Mix(channelExponent, countedShare, eventKey),
             bufferSize,
             workerProcessCount,
             Objects.requireNonNull(concurrency),

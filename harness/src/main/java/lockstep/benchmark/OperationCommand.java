@@ -1,5 +1,6 @@
 package lockstep.benchmark;
 
+import static java.util.Objects.requireNonNullElse;
 import static lockstep.benchmark.BenchCommand.requireOption;
 
 import lockstep.benchmark.operation.AuditedOperation;
@@ -7,11 +8,13 @@ import lockstep.benchmark.operation.ChannelRoundTrip;
 import lockstep.benchmark.operation.CounterIncrement;
 import lockstep.benchmark.operation.KeyUpdate;
 import lockstep.benchmark.operation.OperationWorkload;
+import lockstep.benchmark.operation.TopicRoundTrip;
 import lockstep.benchmark.operation.TransactionalPut;
 import lockstep.benchmark.operation.Transfer;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
+import lockstep.protocol.TopicSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -139,6 +142,44 @@ abstract class OperationCommand extends WorkloadCommand {
     @Override
     AuditedOperation createOperation(RunContext context) {
       return new ChannelRoundTrip(context);
+    }
+  }
+
+  /** {@code bench topic}. */
+  @Command(
+      name = "topic",
+      description = "Put 200 bytes on a topic, and handle them in each subscription.")
+  static final class TopicCommand extends OperationCommand {
+    @Option(
+        names = "--subscriptions",
+        paramLabel = "N",
+        description = "Running subscriptions (default 3).")
+    int subscriptionCount = 3;
+
+    @Option(
+        names = "--stopped",
+        paramLabel = "N",
+        description = "Further subscriptions, which catch up from disk after the load (default 0).")
+    int stoppedCount;
+
+    @Option(
+        names = "--partitions",
+        paramLabel = "N",
+        description = "Default: the number of shards.")
+    @Nullable Integer partitionCount;
+
+    @Override
+    void validateOperationOptions() {
+      requireOption(
+          subscriptionCount >= 0 && stoppedCount >= 0,
+          "--subscriptions and --stopped must not be negative");
+      TopicSettings.requirePartitionCount(requireNonNullElse(partitionCount, 1));
+    }
+
+    @Override
+    AuditedOperation createOperation(RunContext context) {
+      return new TopicRoundTrip(
+          context, new TopicRoundTrip.Settings(subscriptionCount, stoppedCount, partitionCount));
     }
   }
 }

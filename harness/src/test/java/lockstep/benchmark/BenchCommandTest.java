@@ -88,6 +88,9 @@ class BenchCommandTest {
         "put --keys 20 --pattern four --in-flight 8",
         "put --keys 20 --pattern loop --in-flight 8",
         "channel --rate 100",
+        "topic --rate 100 --stopped 1",
+        SMALL_DISPATCH + " --publish captured",
+        SMALL_DISPATCH + " --publish computed",
         "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
         SMALL_DISPATCH + " --mode async",
         SMALL_DISPATCH + " --mode steps --channels 3 --handler-ms 5"

@@ -28,7 +28,14 @@ class DocumentationTest {
 
   /** A line that ends in {@code ;=> value} states the result of the form that ends on it. */
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/tutorial.md", "docs/recipes.md", "docs/channels.md"})
+  @ValueSource(
+      strings = {
+        "README.md",
+        "docs/tutorial.md",
+        "docs/recipes.md",
+        "docs/channels.md",
+        "docs/topics.md"
+      })
   void codeGivesTheStatedResults(String page) throws Exception {
     Namespace namespace = Namespace.findOrCreate(Symbol.intern("manual" + page.hashCode()));
     Var.pushThreadBindings(RT.map(RT.CURRENT_NS, namespace));

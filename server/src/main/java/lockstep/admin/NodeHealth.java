@@ -47,7 +47,8 @@ public record NodeHealth(
     long maxStateBytes,
     int clientCount,
     List<ObjectName> stuckKeys,
-    ActivityCounters.Totals activity) {
+    ActivityCounters.Totals activity,
+    TopicHealth topics) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
 
   /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */

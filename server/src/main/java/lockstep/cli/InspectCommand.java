@@ -23,13 +23,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "inspect",
     description =
-        "List objects, print a value, or show a channel, the largest backlogs, the busiest keys or the stuck keys.",
+        "List objects, print a value, or show a channel, the largest backlogs, the topics, the busiest keys or the stuck keys.",
     synopsisSubcommandLabel = "SUBJECT",
     subcommands = {
       InspectCommand.ListObjects.class,
       InspectCommand.PrintValue.class,
       InspectCommand.ShowChannel.class,
       InspectCommand.ListBacklogs.class,
+      InspectTopicsCommand.class,
       InspectCommand.ListBusiest.class,
       InspectCommand.ListStuck.class
     })

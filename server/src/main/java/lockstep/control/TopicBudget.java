@@ -36,11 +36,12 @@ public final class TopicBudget {
    *
    * @param retainedBytes the size of the segments that its replicas refer to
    */
-  public record Reading(long retainedBytes, long budgetBytes, int damagedBlockCount) {}
+  public record Reading(
+      long retainedBytes, long unacknowledgedBytes, long budgetBytes, int damagedBlockCount) {}
 
   private final ShardLoops loops;
   private final NodeServices services;
-  private volatile Reading reading = new Reading(0, 0, 0);
+  private volatile Reading reading = new Reading(0, 0, 0, 0);
 
   TopicBudget(ShardLoops loops, NodeServices services) {
     this.loops = loops;
@@ -55,12 +56,14 @@ public final class TopicBudget {
   /** {@code spareDiskBytes} is the free space that the node can use without a shortage. */
   void handleSample(long spareDiskBytes) {
     long retainedBytes = 0;
+    long unacknowledgedBytes = 0;
     long storedBytes = 0;
     int damagedBlockCount = 0;
     TopicUsage lagging = TopicUsage.NONE;
     for (ShardHost host : loops.getHosts()) {
       SegmentUsage usage = host.getUsage().segments();
       retainedBytes += usage.retained().fileBytes();
+      unacknowledgedBytes += usage.retained().unacknowledgedBytes();
       storedBytes += usage.storedBytes();
       damagedBlockCount += usage.damagedBlockCount();
       lagging = usage.retained().lagBytes() > lagging.lagBytes() ? usage.retained() : lagging;
@@ -73,7 +76,7 @@ public final class TopicBudget {
     long budgetBytes =
         Math.min(
             services.options().limits().maxTopicBytes(), availableBytes / 100 * BUDGET_PERCENT);
-    reading = new Reading(retainedBytes, budgetBytes, damagedBlockCount);
+    reading = new Reading(retainedBytes, unacknowledgedBytes, budgetBytes, damagedBlockCount);
     publishPressure(lagging.laggingFeed());
     services.admission().setTopicPressures(findPressuresByShard());
   }

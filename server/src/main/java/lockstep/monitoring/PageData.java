@@ -11,6 +11,7 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.RankingReport;
 import lockstep.admin.client.StatusReport;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ record PageData(
     Map<Integer, Resources> resources,
     RankingReport rankings,
     long rankedShardCount,
+    List<TopicSummary> topics,
     List<RateHistory.Sample> history) {
   private static final int RANKING_LENGTH = 10;
 
@@ -70,6 +72,7 @@ record PageData(
         RankingReport.create(
             rankings.stream().map(AdminReply.Ranked::rankings).toList(), RANKING_LENGTH),
         rankings.stream().flatMap(reply -> reply.shards().stream()).distinct().count(),
+        status.listTopics(),
         history);
   }
 

@@ -22,19 +22,22 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.admin.NodeRelease;
+import lockstep.admin.TopicHealth;
 import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
-/** One scrape of a node. Labels have a fixed set of values, and never name an object. */
+/** One scrape of a node. Labels name no object but topics and their subscriptions. */
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
@@ -75,6 +78,7 @@ final class PrometheusMetrics {
       scrape.addReplication(view);
       scrape.addState(view);
       scrape.addResources(view);
+      scrape.addTopics(view.health().topics());
       scrape.addActivity(view);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -192,6 +196,56 @@ final class PrometheusMetrics {
         "stuck_keys",
         "Keys of the shards led here that wait for an unreachable shard.",
         view.health().stuckKeys().size());
+  }
+
+  private void addTopics(TopicHealth topics) {
+    addGauge(
+        "topic_bytes", "Disk space of the topics of this node's replicas.", topics.retainedBytes());
+    addGauge(
+        "topic_unacknowledged_bytes",
+        "The part of it that subscriptions still need.",
+        topics.unacknowledgedBytes());
+    addGauge(
+        "topic_budget_bytes",
+        "The space at which puts on topics are refused.",
+        topics.budgetBytes());
+    addGauge(
+        "topic_damaged_blocks",
+        "Blocks that this node is fetching again.",
+        topics.damagedBlockCount());
+    addSubscriptionGauge(
+        topics, "lag_values", "Unacknowledged values", TopicSummary.Subscription::lagCount);
+    addSubscriptionGauge(
+        topics,
+        "lag_seconds",
+        "Age of the oldest waiting value",
+        subscription -> subscription.oldestAgeMs() / 1000.0);
+    addSubscriptionGauge(
+        topics,
+        "missed_values",
+        "Values lost to :max-bytes",
+        TopicSummary.Subscription::missedCount);
+  }
+
+  private void addSubscriptionGauge(
+      TopicHealth topics,
+      String name,
+      String subject,
+      ToDoubleFunction<TopicSummary.Subscription> value) {
+    GaugeSnapshot.Builder gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "subscription_" + name)
+            .help(subject + " on the partitions led here.");
+    for (TopicSummary topic : topics.ledTopics()) {
+      for (TopicSummary.Subscription subscription : topic.subscriptions()) {
+        gauge.dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("topic", topic.name(), "subscription", subscription.name()))
+                .value(value.applyAsDouble(subscription))
+                .build());
+      }
+    }
+    metrics.add(gauge.build());
   }
 
   private void addResources(NodeView view) {

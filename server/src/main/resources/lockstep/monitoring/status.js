@@ -144,6 +144,20 @@ function drawRankings({rankings, ranked_shard_count, status}) {
   ], isComplete ? 'Too few requests to sample.' : 'Unknown.');
 }
 
+function drawTopics({topics}) {
+  document.getElementById('topics').hidden = topics.length === 0;
+  const rows = topics.flatMap(topic => topic.subscriptions.map(subscription => ({...subscription, topic})));
+  drawTable('subscriptions', rows, [
+    ['Topic', row => createElement('span', 'name', row.topic.name), 'text'],
+    ['Subscription', row => createElement('span', 'name', row.name), 'text'],
+    ['Lag', row => row.lag_count],
+    ['Size', row => formatBytes(row.lag_bytes), 'optional'],
+    ['Oldest', row => row.lag_count === row.held_count ? null : formatDuration(row.oldest_age_ms)],
+    ['Missed', row => row.missed_count],
+    ['Partitions', row => `${row.topic.reported_partition_count} of ${row.topic.partition_count}`, 'optional'],
+  ], 'No topic has a subscription.');
+}
+
 function drawNodes({status, resources}) {
   const createState = node => createElement('span',
       `badge ${!node.up || node.refusal || node.shortage ? 'outage' : node.draining ? 'warning' : 'healthy'}`,
@@ -188,6 +202,7 @@ function drawPage(page) {
   setContent('identity', `cluster ${page.status.cluster_id}, seen from node ${page.node_id}`);
   drawHealth(page);
   drawRankings(page);
+  drawTopics(page);
   drawNodes(page);
   drawShards(page.status);
   drawChart('rates', page, {requests: 'requests', reads: 'reads', deliveries: 'deliveries', refusals: 'refusals'}, 1);

@@ -1,11 +1,14 @@
 package lockstep.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +106,32 @@ class TopicFilesTest {
     cluster.awaitHealthy();
   }
 
+  private static void assertLagIsReported(LocalCluster cluster, int count) throws IOException {
+    String servers = cluster.getServerList();
+    assertThat(runCommand("inspect", "topics", "--servers", servers).requireOutput())
+        .contains("events: 2 of 2 partitions, " + count + " values")
+        .containsPattern(count + " +\\d+ +0 +\\d+ s +0  export");
+    assertThat(runCommand("inspect", "list", "--servers", servers).requireOutput())
+        .doesNotContain("export");
+    assertThat(runCommand("status", "--servers", servers).requireOutput())
+        .contains("inspect topics");
+    double lagCount = 0;
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      URI metrics = URI.create("http://" + cluster.findHttpAddress(nodeId) + "/metrics");
+      try (InputStream input = metrics.toURL().openStream()) {
+        String prefix =
+            "lockstep_subscription_lag_values{subscription=\"export\",topic=\"events\"} ";
+        lagCount +=
+            new String(input.readAllBytes(), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .sum();
+      }
+    }
+    assertThat(lagCount).isEqualTo(count);
+  }
+
   /** Returns a cluster whose snapshots list 1,000 events, which its WAL no longer has. */
   private LocalCluster startWithBacklog() throws IOException {
     Path backup = directory.resolve("cluster.backup");
@@ -153,7 +182,8 @@ class TopicFilesTest {
 
   @Test
   void theBudgetRefusesOnlyTopicPutsAndNamesTheSubscriptionThatLags() throws Exception {
-    LocalClusterOptions options = createOptions("limited").setProperty("max-topic-size", "4MiB");
+    LocalClusterOptions options =
+        createOptions("limited").setProperty("max-topic-size", "4MiB").enableHttp();
     try (LocalCluster cluster = LocalCluster.start(options);
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteTopic<String> topic = openTopic(client);
@@ -172,6 +202,7 @@ class TopicFilesTest {
               error -> assertThat(error.getType()).isEqualTo(ErrorType.LIMIT_EXCEEDED))
           .hasMessageContaining("subscription \"export\" of topic \"events\" lags");
       assertThat(count[0]).isGreaterThan(300);
+      assertLagIsReported(cluster, count[0]);
       ChannelHandle handle = topic;
       assertThatThrownBy(() -> client.transact(() -> handle.putInTransaction("refused")))
           .hasMessageContaining("subscription \"export\"");

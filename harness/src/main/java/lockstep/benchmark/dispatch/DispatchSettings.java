@@ -34,8 +34,8 @@ public record DispatchSettings(
    * @param channelExponent exponent of the Zipf distribution of channels; 0 is uniform
    * @param countedShare fraction of the tasks that swap the counter
    */
-  public record Mix(double channelExponent, double countedShare) {
-    public static final Mix DEFAULT = new Mix(0.99, 2.0 / 3);
+  public record Mix(double channelExponent, double countedShare, @Nullable EventKey eventKey) {
+    public static final Mix DEFAULT = new Mix(0.99, 2.0 / 3, null);
 
     /** Spaces the counted tasks evenly. */
     boolean isCounted(int taskId) {
@@ -60,5 +60,13 @@ public record DispatchSettings(
   /** Returns how many of {@code clientCount} clients are producers; the others are workers. */
   public static int countProducers(int clientCount) {
     return Math.max(1, clientCount / 4);
+  }
+
+  /** The key of the event that each dispatch puts on a topic. */
+  public enum EventKey {
+    /** The handle of the parcel. */
+    CAPTURED,
+    /** A number that depends on what the transaction has read. */
+    COMPUTED
   }
 }

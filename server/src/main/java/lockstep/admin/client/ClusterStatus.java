@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -27,6 +28,7 @@ import lockstep.protocol.ShardRoute;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.inspection.TopicSummary;
 import lockstep.shard.link.Epochs;
 import lockstep.transport.Address;
 import org.jspecify.annotations.Nullable;
@@ -376,5 +378,14 @@ public record ClusterStatus(
             countShardsWithLeader(),
             shards.size(),
             shards.stream().filter(Shard::isHealthy).count());
+  }
+
+  /** Returns the topics, as far as the leaders of their partitions have answered. */
+  public List<TopicSummary> listTopics() {
+    return TopicSummary.merge(
+        nodeStatuses().values().stream()
+            .flatMap(answer -> Stream.ofNullable(answer.health()))
+            .flatMap(health -> health.topics().ledTopics().stream())
+            .toList());
   }
 }

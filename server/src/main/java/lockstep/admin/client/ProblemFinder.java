@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.TopicHealth;
 import lockstep.admin.client.ClusterStatus.Shard;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.memory.ResourcePressure;
@@ -217,6 +218,24 @@ final class ProblemFinder {
           "Node %d has committed writes from before a `force`, which the shards may lack, in %d files named unchosen-*."
               .formatted(nodeId, answer.health().unchosenFileCount()),
           "Move those files out of its data directory: see \"Copies that were not chosen\" in docs/recovery.md.");
+    }
+    if (answer != null && answer.health() != null) {
+      checkTopics(nodeId, answer.health().topics());
+    }
+  }
+
+  private void checkTopics(int nodeId, TopicHealth topics) {
+    if (topics.isBudgetAtRisk()) {
+      addWarning(
+          "Values that subscriptions have not acknowledged take %d of the %d MiB that topics may use on node %d. Puts on topics are refused at that budget."
+              .formatted(topics.unacknowledgedBytes() >> 20, topics.budgetBytes() >> 20, nodeId),
+          "`lockstep inspect topics` shows which subscription lags. Run its consumers, unsubscribe it, or add disk space.");
+    }
+    if (topics.damagedBlockCount() > 0) {
+      addWarning(
+          "Node %d has %d damaged blocks of topics, which it fetches from other replicas."
+              .formatted(nodeId, topics.damagedBlockCount()),
+          "If this lasts, start the other servers, and check the disk of this one.");
     }
   }
 

@@ -10,9 +10,11 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.admin.NodeRelease;
+import lockstep.admin.TopicHealth;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.control.ResourceMonitor;
+import lockstep.control.TopicBudget;
 import lockstep.metrics.ActivityCounters;
 import lockstep.node.core.ClusterNode;
 import lockstep.node.core.NodeCore;
@@ -23,6 +25,9 @@ import lockstep.raft.Member;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
 import lockstep.replica.leader.Leadership;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.inspection.TopicSummary;
 import lockstep.storage.WriteAheadLog;
 import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,7 @@ public final class StatusCollector {
   private final Consumer<NodeStatus> onStatus;
   private final List<ReplicaStatus> replicas = new ArrayList<>();
   private final List<ObjectName> stuckKeys = new ArrayList<>();
+  private final List<TopicSummary> topics = new ArrayList<>();
   private final Set<Integer> formerShards = new HashSet<>();
   private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
@@ -65,6 +71,9 @@ public final class StatusCollector {
       Leadership leadership = host.getLeadership();
       if (leadership != null) {
         stuckKeys.addAll(leadership.findStuckKeys(NodeHealth.MAX_STUCK_KEYS_PER_SHARD));
+        topics.addAll(
+            ((ShardReport.Topics) leadership.captureReport(new ShardQuery.ListTopics()).get())
+                .topics());
       }
     }
     activity = activity.add(loop.getActivity().getTotals());
@@ -105,6 +114,7 @@ public final class StatusCollector {
             .map(ClusterDescriptor.NodeDescriptor::nodeId)
             .filter(directory::isAlive)
             .toList();
+    TopicBudget.Reading budget = resources.getTopicReading();
     return new NodeHealth(
         directory.isDegraded(),
         cluster.getServices().prover().isVerified(),
@@ -122,7 +132,13 @@ public final class StatusCollector {
         node.getOptions().limits().maxStateBytes(),
         cluster.getNetworkLoop().getConnectionLimits().getCount(),
         stuckKeys,
-        activity);
+        activity,
+        new TopicHealth(
+            budget.retainedBytes(),
+            budget.unacknowledgedBytes(),
+            budget.budgetBytes(),
+            budget.damagedBlockCount(),
+            TopicSummary.merge(topics)));
   }
 
   /**

@@ -275,7 +275,7 @@ public final class ReplicaSegments {
     garbageTicks =
         garbageBytes > 0 && undeletedManifest == null && !isDeleting ? garbageTicks + 1 : 0;
     return new SegmentUsage(
-        retained == null ? new TopicUsage(storedBytes, null, 0) : retained,
+        retained == null ? new TopicUsage(storedBytes, storedBytes, null, 0) : retained,
         storedBytes,
         repair.getDamagedBlockCount(),
         garbageTicks

@@ -27,11 +27,17 @@ public final class ShardInspector {
       ShardQuery query,
       ShardState state,
       KeySampler keySampler,
-      LongFunction<@Nullable String> hostFinder) {
+      LongFunction<@Nullable String> hostFinder,
+      long nowMillis) {
+    if (query instanceof ShardQuery.ListTopics) {
+      ShardReport report = new ShardReport.Topics(TopicSummary.listTopics(state, nowMillis));
+      return () -> report;
+    }
     if (query instanceof ShardQuery.ListObjects list) {
       Supplier<Stream<ObjectSummary>> objects = state.objects.captureSummaries();
       List<ObjectSummary> channels =
           state.channels.getChannels().stream()
+              .filter(channel -> !channel.getName().isTopicName())
               .map(
                   channel ->
                       new ObjectSummary(
@@ -82,7 +88,7 @@ public final class ShardInspector {
             .thenComparing(Channel::getName, Comparator.reverseOrder());
     PriorityQueue<Channel> largest = new PriorityQueue<>(bySize);
     for (Channel channel : table.getChannels()) {
-      if (channel.countAllValues() == 0) {
+      if (channel.countAllValues() == 0 || channel.getName().isTopicName()) {
         continue;
       }
       if (largest.size() < Math.min(limit, ShardQuery.MAX_LIMIT)) {

@@ -18,4 +18,8 @@ public sealed interface ShardQuery {
   /** Asks for the largest backlogs, and for all names in the sample of recent requests. */
   @Tag(2)
   record Rank(int maxBacklogCount) implements ShardQuery {}
+
+  /** Asks for {@link ShardReport.Topics}. */
+  @Tag(210)
+  record ListTopics() implements ShardQuery {}
 }

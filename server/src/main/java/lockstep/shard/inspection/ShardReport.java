@@ -106,4 +106,8 @@ public sealed interface ShardReport {
 
   /** An estimate from a sample. */
   record KeyRate(ObjectName name, double requestsPerSecond) {}
+
+  /** The partitions of topics on the shard. */
+  @Tag(210)
+  record Topics(List<TopicSummary> topics) implements ShardReport {}
 }

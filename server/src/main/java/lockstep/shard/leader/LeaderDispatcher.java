@@ -383,7 +383,12 @@ public final class LeaderDispatcher implements ShardLeader {
 
   @Override
   public Supplier<ShardReport> inspect(ShardQuery query) {
-    return ShardInspector.captureReport(query, state, keySampler, gateway::findHost);
+    return ShardInspector.captureReport(
+        query,
+        state,
+        keySampler,
+        gateway::findHost,
+        term.context.getTopicContext().currentTimeMillis());
   }
 
   @Override

@@ -49,8 +49,9 @@ public final class Partition {
     return log.getEndOffset();
   }
 
-  public long getFileBytes() {
-    return log.fileBytes;
+  /** Returns the size of the retained values. */
+  public long countBytes() {
+    return log.countBytesFrom(log.getStartOffset());
   }
 
   /**

@@ -226,19 +226,24 @@ public final class TopicTable implements PutTargets {
 
   public TopicUsage measureUsage() {
     long fileBytes = 0;
+    long unacknowledgedBytes = 0;
     Feed laggingFeed = null;
     long lagBytes = 0;
     for (Partition partition : partitions.values()) {
       fileBytes += partition.log.fileBytes;
+      long neededBytes = 0;
       for (Feed feed : partition.feeds) {
         long byteCount = feed.estimateLagBytes();
+        neededBytes = Math.max(neededBytes, byteCount);
         if (laggingFeed == null || byteCount > lagBytes) {
           laggingFeed = feed;
           lagBytes = byteCount;
         }
       }
+      unacknowledgedBytes += Math.min(neededBytes, partition.log.fileBytes);
     }
-    return new TopicUsage(fileBytes, laggingFeed == null ? null : laggingFeed.name, lagBytes);
+    return new TopicUsage(
+        fileBytes, unacknowledgedBytes, laggingFeed == null ? null : laggingFeed.name, lagBytes);
   }
 
   public void capture(SnapshotWriter snapshot) {

@@ -14,6 +14,7 @@ import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.NodeHealth;
 import lockstep.admin.NodeRelease;
+import lockstep.admin.TopicHealth;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
@@ -141,7 +142,8 @@ class StatusReportTest {
             1,
             0,
             stuckKeys,
-            ActivityCounters.Totals.ZERO),
+            ActivityCounters.Totals.ZERO,
+            TopicHealth.NONE),
         new ReplicaRole[] {LEADER, FOLLOWER, FOLLOWER});
   }
 
@@ -185,7 +187,8 @@ class StatusReportTest {
         1,
         0,
         List.of(),
-        ActivityCounters.Totals.ZERO);
+        ActivityCounters.Totals.ZERO,
+        TopicHealth.NONE);
   }
 
   @Test
