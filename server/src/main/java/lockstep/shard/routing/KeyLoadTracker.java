@@ -73,7 +73,7 @@ public final class KeyLoadTracker {
   }
 
   private void countUse(ObjectName name, boolean isPutKey, RouteBasis basis, int coordinator) {
-    KeyLoad load = findLoad(name, isPutKey);
+    KeyLoad load = filter.mayBeTracked(name) ? findLoad(name, isPutKey) : null;
     if (load == null) {
       if (!filter.countUse(name) || objects.size() + putKeys.size() >= MAX_TRACKED_KEYS) {
         return;
@@ -95,6 +95,7 @@ public final class KeyLoadTracker {
   }
 
   public KeyLoad getLoad(ObjectName name, boolean isPutKey) {
+    filter.markTracked(name);
     return (isPutKey ? putKeys : objects)
         .computeIfAbsent(name, unused -> new KeyLoad(name, isPutKey));
   }
@@ -124,6 +125,8 @@ public final class KeyLoadTracker {
     grantNanos -= grantNanos / 16;
     if (++decayCount % DECAYS_PER_FILTER_DECAY == 0) {
       filter.decayCounts();
+      objects.keySet().forEach(filter::markTracked);
+      putKeys.keySet().forEach(filter::markTracked);
     }
     List<KeyLoad> candidates = new ArrayList<>();
     decayLoads(objects, candidates);

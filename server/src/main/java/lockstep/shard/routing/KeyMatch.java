@@ -14,6 +14,8 @@ public record KeyMatch(@Nullable BusyKey leadingKey, RouteBasis basis) {
   KeyMatch addKey(BusyKey key) {
     if (leadingKey == null) {
       return new KeyMatch(key, RouteBasis.ONE_OWNER);
+    } else if (key.equals(leadingKey)) {
+      return this;
     } else if (key.isPooled() || leadingKey.isPooled()) {
       boolean isLeading =
           !leadingKey.isPooled() || (key.isPooled() && key.shard() < leadingKey.shard());

@@ -38,14 +38,18 @@ public final class PredictionFilter {
 
   /** Returns the names to acquire for the first run of {@code call}. */
   public Footprint filterPrediction(Operation.Transact call) {
-    int[] scores = scoresByShape.isEmpty() ? null : scoresByShape.get(new Shape(call));
-    if (scores == null || !canFilter(call)) {
+    int[] scores = findScores(call);
+    if (scores == null) {
       return new Footprint(call.keys(), call.deliveries(), call.putChannels());
     }
     return new Footprint(
         filterNames(call.keys(), scores, 0),
         call.deliveries(),
         filterNames(call.putChannels(), scores, call.keys().size()));
+  }
+
+  private int @Nullable [] findScores(Operation.Transact call) {
+    return scoresByShape.isEmpty() || !canFilter(call) ? null : scoresByShape.get(new Shape(call));
   }
 
   private static boolean canFilter(Operation.Transact call) {
@@ -67,16 +71,18 @@ public final class PredictionFilter {
 
   /** Records that the last run of {@code call} has used the keys and channels of {@code used}. */
   public void recordUse(Operation.Transact call, Footprint used) {
-    if (!canFilter(call) || (scoresByShape.isEmpty() && containsPrediction(used, call))) {
+    int[] known = findScores(call);
+    if (known == null && (containsPrediction(used, call) || !canFilter(call))) {
       return;
     }
     Shape shape = new Shape(call);
-    int[] scores = scoresByShape.remove(shape);
-    scores = scores == null ? new int[shape.keyCount() + shape.channelCount()] : scores;
+    int[] scores = known == null ? new int[shape.keyCount() + shape.channelCount()] : known;
     int total =
         updateScores(call.keys(), used.keys(), scores, 0)
             + updateScores(call.putChannels(), used.putChannels(), scores, shape.keyCount());
-    if (total > 0) {
+    if (total == 0) {
+      scoresByShape.remove(shape);
+    } else if (known == null) {
       if (scoresByShape.size() >= MAX_SHAPE_COUNT) {
         scoresByShape.clear();
       }

@@ -69,8 +69,18 @@ public final class KeyPlacer implements KeyMover.Listener {
         changes.add(loads.inheritKey(key).announceKey(key.shard(), key.isPooled()));
       }
     }
-    mover.getAdoptedKeys().forEach(this::takeOverObject);
+    takeOverAdoptedKeys();
     announceChanges(null);
+  }
+
+  /** A key that a forced recovery has suspended returns to service without a move. */
+  private void takeOverAdoptedKeys() {
+    for (ObjectName name : mover.getAdoptedKeys()) {
+      KeyLoad load = loads.findLoad(name, /* isPutKey= */ false);
+      if (term.ownsKey(name) && (load == null || !load.isPooled())) {
+        takeOverObject(name);
+      }
+    }
   }
 
   private boolean isOwned(ObjectName name, boolean isPutKey) {
@@ -98,6 +108,9 @@ public final class KeyPlacer implements KeyMover.Listener {
     }
     lastDecayNanos = nowNanos;
     boolean isRefresh = nowNanos - lastRefreshNanos >= KeyTable.REFRESH_INTERVAL_NANOS;
+    if (isRefresh) {
+      takeOverAdoptedKeys();
+    }
     List<KeyLoad> candidates = loads.decayLoads(term.context.getCommitLatencyNanos());
     if (isRefresh
         || candidates.stream().anyMatch(load -> load.isPooled() || loads.isShared(load))) {
