@@ -54,7 +54,7 @@ public record TransactionCall(
   /** The payload of any other call starts with the number of its values, which is positive. */
   private static final byte PREFIX = 0;
 
-  private static final int USUAL_MARK_BYTES = 32;
+  private static final int USUAL_MARK_BYTES = 64;
 
   private static final Codec<TransactionCall> FIELDS = Codec.of(TransactionCall.class);
 

@@ -27,7 +27,7 @@ final class CycleHandOff {
 
   private static final ThreadLocal<@Nullable CycleHandOff> CURRENT = new ThreadLocal<>();
 
-  /** Rejects a batch while all of its threads are busy. */
+  /** Leaves a batch to the loop while all of its threads are busy. */
   private static final Executor WAKERS =
       new ThreadPoolExecutor(
           0,
@@ -35,7 +35,7 @@ final class CycleHandOff {
           WorkerPool.IDLE_TIMEOUT_NANOS,
           TimeUnit.NANOSECONDS,
           new SynchronousQueue<>(),
-          ClientThreads.createFactory("lockstep-waker"));
+          ClientThreads.createFactory("lockstep-waker"), new ThreadPoolExecutor.CallerRunsPolicy());
 
   private final EventLoop loop;
   private final Runnable endOfCycleTask = this::handleEndOfCycle;
@@ -111,7 +111,7 @@ final class CycleHandOff {
     try {
       WAKERS.execute(() -> batch.forEach(LockSupport::unpark));
       return true;
-    } catch (RuntimeException | OutOfMemoryError noThreadAvailable) {
+    } catch (OutOfMemoryError threadNotStarted) {
       return false;
     }
   }
