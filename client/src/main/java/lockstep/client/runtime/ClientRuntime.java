@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientRuntime {
   /** The budget of all clients in this JVM. */
   public static final ClientMemoryBudget PROCESS_BUDGET =
-      new ClientMemoryBudget(Runtime.getRuntime().maxMemory());
+      new ClientMemoryBudget(
+          Runtime.getRuntime().maxMemory(), () -> Thread.currentThread().getId());
 
   static final String INTERRUPT_MESSAGE = "the calling thread was interrupted";
 

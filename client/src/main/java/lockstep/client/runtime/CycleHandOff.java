@@ -35,7 +35,8 @@ final class CycleHandOff {
           WorkerPool.IDLE_TIMEOUT_NANOS,
           TimeUnit.NANOSECONDS,
           new SynchronousQueue<>(),
-          ClientThreads.createFactory("lockstep-waker"), new ThreadPoolExecutor.CallerRunsPolicy());
+          ClientThreads.createFactory("lockstep-waker"),
+          new ThreadPoolExecutor.CallerRunsPolicy());
 
   private final EventLoop loop;
   private final Runnable endOfCycleTask = this::handleEndOfCycle;

@@ -2,6 +2,7 @@ package lockstep.client.session;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -29,25 +30,40 @@ public final class ClientMemoryBudget {
    */
   public final Share watchedValues;
 
+  /** Creates a budget that mostly one thread uses. */
   public ClientMemoryBudget(long heapBytes) {
+    this(heapBytes, () -> 0);
+  }
+
+  /** {@code threadId} returns a number, not negative, that tells the calling threads apart. */
+  public ClientMemoryBudget(long heapBytes, LongSupplier threadId) {
     puts =
         new Share(
             heapBytes,
+            threadId,
             SHARES_PER_HEAP,
             "pending puts",
             "wait for them to complete, as >!! and >! do");
     requests =
         new Share(
             heapBytes,
+            threadId,
             SHARES_PER_HEAP,
             "pending operations and results",
             "wait for some to complete");
-    deliveries = new Share(heapBytes, SHARES_PER_HEAP, "unacknowledged values", "acknowledge some");
+    deliveries =
+        new Share(
+            heapBytes, threadId, SHARES_PER_HEAP, "unacknowledged values", "acknowledge some");
     watches =
         new Share(
-            heapBytes, SHARES_PER_HEAP, "watched values and their events", "remove some watches");
+            heapBytes,
+            threadId,
+            SHARES_PER_HEAP,
+            "watched values and their events",
+            "remove some watches");
     watchedValues =
-        new Share(heapBytes, SHARES_PER_HEAP / 2, "watched values", "remove some watches");
+        new Share(
+            heapBytes, threadId, SHARES_PER_HEAP / 2, "watched values", "remove some watches");
   }
 
   /**
@@ -81,8 +97,9 @@ public final class ClientMemoryBudget {
     private final long limitBytes;
     private final RequestFailure refusal;
 
-    private Share(long heapBytes, int divisor, String content, String remedy) {
-      this.usedBytes = new UsageCounter(heapBytes / divisor);
+    private Share(
+        long heapBytes, LongSupplier threadId, int divisor, String content, String remedy) {
+      this.usedBytes = new UsageCounter(heapBytes / divisor, threadId);
       this.holderBytes = new AtomicLongArray(HOLDER_COUNTER_COUNT);
       this.excessBytes = new AtomicLong();
       this.holderIndex = NO_HOLDER;

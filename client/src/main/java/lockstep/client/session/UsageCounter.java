@@ -2,6 +2,7 @@ package lockstep.client.session;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 
 /**
  * A count of bytes that many threads change. While it is below half of its limit, small changes
@@ -20,16 +21,18 @@ final class UsageCounter {
   /** The first stride is unused, since it shares a cache line with the length of the array. */
   private final AtomicLongArray stripes = new AtomicLongArray((STRIPE_COUNT + 1) * STRIPE_STRIDE);
 
+  private final LongSupplier threadId;
   private final long limitBytes;
   private final long maxStripeBytes;
 
-  UsageCounter(long limitBytes) {
+  UsageCounter(long limitBytes, LongSupplier threadId) {
+    this.threadId = threadId;
     this.limitBytes = limitBytes;
     maxStripeBytes = Math.min(MAX_STRIPE_BYTES, limitBytes / 64 / STRIPE_COUNT);
   }
 
   void add(long byteCount) {
-    int index = (1 + (int) (Thread.currentThread().getId() % STRIPE_COUNT)) * STRIPE_STRIDE;
+    int index = (1 + (int) (threadId.getAsLong() % STRIPE_COUNT)) * STRIPE_STRIDE;
     long stripeBytes = stripes.addAndGet(index, byteCount);
     if (Math.abs(stripeBytes) > maxStripeBytes || totalBytes.get() >= limitBytes / 2) {
       totalBytes.addAndGet(stripes.getAndSet(index, 0));
