@@ -1,5 +1,7 @@
 # What a task costs its clients
 
+[Batched hand-offs](client-hand-offs.md) continues this entry, and builds two items of its last list.
+
 ## Problem
 
 The dispatch job cost 340 to 550 µs of client CPU per task with blocking handlers on JDK 17. The requirement is 170 µs.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the threads that an event loop has to wake and the tasks that it has for pools, and
  * hands them over together. A thread that started earlier would overtake the loop, and need a
- * wake-up for each task. journal/client-cost.md has the measurements. Confined to the loop.
+ * wake-up for each task. journal/client-hand-offs.md has the measurements. Confined to the loop.
  */
 final class CycleHandOff {
   /** So many threads and tasks are worth a hand-off before the loop has finished its cycle. */

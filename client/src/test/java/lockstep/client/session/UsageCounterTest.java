@@ -15,7 +15,7 @@ class UsageCounterTest {
     UsageCounter counter = new UsageCounter(LIMIT_BYTES, () -> random.nextInt(1000));
     long expectedBytes = 0;
     for (int step = 0; step < 20_000; step++) {
-      long byteCount = random.nextInt(1000) - (step < 10_000 ? 400 : 600);
+      int byteCount = random.nextInt(1000) - (step < 10_000 ? 400 : 600);
       counter.add(byteCount);
       expectedBytes += byteCount;
       assertThat(counter.computeSum()).isEqualTo(expectedBytes);
