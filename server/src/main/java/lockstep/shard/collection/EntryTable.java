@@ -22,7 +22,8 @@ public final class EntryTable<E extends EntryTable.Entry> {
     }
   }
 
-  private static final int MIN_SHRINKING_CAPACITY = 1024;
+  /** A table that a burst fills and empties within milliseconds must not follow it. */
+  private static final int MIN_SHRINKING_CAPACITY = 8192;
 
   private @Nullable Entry[] buckets = new Entry[4];
   private int size;

@@ -38,7 +38,8 @@ public final class IdTable<E extends IdTable.Entry> {
   /** This many low bits of an id select a bucket within a run of adjacent ones. */
   private static final int RUN_BITS = 4;
 
-  private static final int MIN_SHRINKING_CAPACITY = 256;
+  /** A table that a burst fills and empties within milliseconds must not follow it. */
+  private static final int MIN_SHRINKING_CAPACITY = 8192;
 
   private @Nullable Entry[] buckets = new Entry[4];
   private int size;
@@ -62,9 +63,10 @@ public final class IdTable<E extends IdTable.Entry> {
 
   /** Adds {@code entry}, whose id must be absent. */
   public void addEntry(E entry) {
-    if (2 * ++size > buckets.length) {
+    if (2 * size >= buckets.length) {
       resizeTable(2 * buckets.length);
     }
+    size++;
     linkEntry(entry);
   }
 
@@ -98,8 +100,8 @@ public final class IdTable<E extends IdTable.Entry> {
   @SuppressWarnings("unchecked")
   public List<E> copyEntries() {
     List<E> entries = new ArrayList<>(size);
-    for (Entry first : buckets) {
-      for (Entry entry = first; entry != null; entry = entry.next) {
+    for (int bucket = 0; entries.size() < size; bucket++) {
+      for (Entry entry = buckets[bucket]; entry != null; entry = entry.next) {
         entries.add((E) entry);
       }
     }
