@@ -2,14 +2,28 @@ package lockstep.shard.ordering;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
 import lockstep.protocol.DeliveryId;
 import lockstep.shard.transaction.AttemptIds;
 import org.jspecify.annotations.Nullable;
 
 /** The tickets that hold one key, and those that wait for it in the order of their ranks. */
 final class KeyQueue extends KeyEntry {
+  private static final Comparator<Ticket> TICKET_ORDER =
+      Comparator.comparingLong(Ticket::getRank).thenComparingLong(Ticket::getId);
+
+  /** A ticket of this shard, with the rank at which it has found the key taken. */
+  private record ReadyTicket(Ticket ticket, long rank) implements Comparable<ReadyTicket> {
+    @Override
+    public int compareTo(ReadyTicket other) {
+      return rank != other.rank
+          ? Long.compare(rank, other.rank)
+          : Long.compare(ticket.getId(), other.ticket.getId());
+    }
+  }
+
   /** One key of a ticket. */
   static final class Node extends KeyEntry {
     final Ticket ticket;
@@ -37,7 +51,6 @@ final class KeyQueue extends KeyEntry {
   /** The waiters with one rank, and so with one coordinator, ordered by attempt id. */
   static final class Slot extends NodeList {
     final long rank;
-    int barrierCount;
     @Nullable Slot previousSlot;
     @Nullable Slot nextSlot;
 
@@ -88,7 +101,9 @@ final class KeyQueue extends KeyEntry {
   @Nullable Slot firstSlot;
   private @Nullable Slot lastSlot;
   int slotCount;
-  int barrierCount;
+
+  /** The waiters that nothing may overtake, or null if there has been none. */
+  private @Nullable TreeSet<Ticket> barriers;
 
   /** The nodes of this queue, including those that neither wait nor hold. */
   int nodeCount;
@@ -100,7 +115,10 @@ final class KeyQueue extends KeyEntry {
   long highestHolderRank;
 
   /** The tickets of this shard that need only their keys, and have found this one taken. */
-  private List<Ticket> readyTickets = List.of();
+  private @Nullable PriorityQueue<ReadyTicket> readyTickets;
+
+  /** How many more ready tickets go ahead of the attempts of other shards. */
+  int precedingCount;
 
   boolean isScheduled;
 
@@ -132,7 +150,7 @@ final class KeyQueue extends KeyEntry {
   }
 
   boolean isUnused() {
-    return holders.first == null && firstSlot == null && barrierCount == 0;
+    return holders.first == null && firstSlot == null && !hasBarriers();
   }
 
   void addHolder(Node node) {
@@ -147,18 +165,22 @@ final class KeyQueue extends KeyEntry {
   }
 
   void addReadyTicket(Ticket ticket) {
-    readyTickets = readyTickets.isEmpty() ? new ArrayList<>() : readyTickets;
-    readyTickets.add(ticket);
+    readyTickets = readyTickets == null ? new PriorityQueue<>() : readyTickets;
+    readyTickets.add(new ReadyTicket(ticket, ticket.rank));
   }
 
-  boolean hasReadyTickets() {
-    return !readyTickets.isEmpty();
+  int countReadyTickets() {
+    return readyTickets == null ? 0 : readyTickets.size();
   }
 
-  List<Ticket> takeReadyTickets() {
-    List<Ticket> tickets = readyTickets;
-    readyTickets = List.of();
-    return tickets;
+  /** Removes and returns a ready ticket for which this key is no longer an obstacle, if any. */
+  @Nullable Ticket pollReadyTicket() {
+    ReadyTicket first = readyTickets == null ? null : readyTickets.peek();
+    return first == null
+            || holders.first != null
+            || hasBarrierBefore(first.rank, first.ticket.getId())
+        ? null
+        : requireNonNull(readyTickets).remove().ticket;
   }
 
   void addWaiter(Node node) {
@@ -171,8 +193,8 @@ final class KeyQueue extends KeyEntry {
     slot.insertAfter(previous, node);
     node.slot = slot;
     if (ticket.isBarrier) {
-      slot.barrierCount++;
-      barrierCount++;
+      barriers = barriers == null ? new TreeSet<>(TICKET_ORDER) : barriers;
+      barriers.add(ticket);
     }
   }
 
@@ -211,8 +233,7 @@ final class KeyQueue extends KeyEntry {
     slot.removeNode(node);
     node.slot = null;
     if (node.ticket.isBarrier) {
-      slot.barrierCount--;
-      barrierCount--;
+      requireNonNull(barriers).remove(node.ticket);
     }
     if (slot.first == null) {
       linkSlots(slot.previousSlot, slot.nextSlot);
@@ -243,26 +264,21 @@ final class KeyQueue extends KeyEntry {
     }
     return isExclusive()
         ? requireNonNull(slot.first).ticket.equals(ticket)
-        : !hasBarrierBefore(ticket);
+        : !hasBarrierBefore(ticket.rank, ticket.getId());
   }
 
   /** Returns whether {@code ticket} of this shard, waiting here or not, may use the key. */
   boolean canRun(Ticket ticket) {
-    return holders.first == null && !hasBarrierBefore(ticket);
+    return holders.first == null && !hasBarrierBefore(ticket.rank, ticket.getId());
   }
 
-  private boolean hasBarrierBefore(Ticket ticket) {
-    for (Slot slot = barrierCount == 0 ? null : firstSlot;
-        slot != null && slot.rank <= ticket.rank;
-        slot = slot.nextSlot) {
-      for (Node node = slot.barrierCount == 0 ? null : slot.first;
-          node != null && (slot.rank < ticket.rank || node.ticket.getId() < ticket.getId());
-          node = node.next) {
-        if (node.ticket.isBarrier) {
-          return true;
-        }
-      }
-    }
-    return false;
+  boolean hasBarriers() {
+    return barriers != null && !barriers.isEmpty();
+  }
+
+  private boolean hasBarrierBefore(long rank, long attemptId) {
+    Ticket first = hasBarriers() ? requireNonNull(barriers).first() : null;
+    return first != null
+        && (first.rank < rank || (first.rank == rank && first.getId() < attemptId));
   }
 }

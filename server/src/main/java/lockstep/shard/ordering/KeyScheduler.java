@@ -258,16 +258,29 @@ public final class KeyScheduler {
   }
 
   private void scheduleQueue(KeyQueue queue) {
-    if ((queue.firstSlot != null || queue.hasReadyTickets()) && !queue.isScheduled) {
+    if ((queue.firstSlot != null || queue.countReadyTickets() > 0) && !queue.isScheduled) {
       queue.isScheduled = true;
       executor.accept(() -> advanceQueue(queue));
     }
   }
 
-  /** The attempts of this shard go first, because they delay nobody. */
+  /**
+   * The attempts of this shard that were ready when the key became free go first, because they
+   * delay nobody. Only those up to the first barrier are advanced, and its end advances the next.
+   */
   private void advanceQueue(KeyQueue queue) {
     queue.isScheduled = false;
-    queue.takeReadyTickets().forEach(this::scheduleTicket);
+    int precedingCount =
+        queue.precedingCount > 0 ? queue.precedingCount : queue.countReadyTickets();
+    int advancedCount = 0;
+    for (Ticket ticket; (ticket = queue.pollReadyTicket()) != null; advancedCount++) {
+      scheduleTicket(ticket);
+    }
+    queue.precedingCount = advancedCount == 0 ? 0 : Math.max(0, precedingCount - advancedCount);
+    if (queue.precedingCount > 0) {
+      scheduleQueue(queue);
+      return;
+    }
     KeyQueue.Slot slot = queue.firstSlot;
     for (KeyQueue.Node node = slot == null ? null : slot.first;
         node != null && node.ticket.isRemote();
@@ -287,7 +300,7 @@ public final class KeyScheduler {
     }
     KeyQueue queue = getQueue(entry);
     return ticket == null
-        ? queue.holders.first == null && queue.barrierCount == 0
+        ? queue.holders.first == null && !queue.hasBarriers()
         : queue.canRun(ticket);
   }
 

@@ -3,6 +3,7 @@ package lockstep.shard.ordering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
@@ -20,7 +21,10 @@ class KeySchedulerTest {
   private static final int HOLDER_SHARD = 1;
   private static final long HOLDER_RANK = 100;
 
-  private final KeyScheduler scheduler = new KeyScheduler(Runnable::run);
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Ticket> runOrder = new ArrayList<>();
+  private int advanceCount;
+  private final KeyScheduler scheduler = new KeyScheduler(tasks::addLast);
   private final Ticket holder = new RemoteTicket(HOLDER_SHARD, AttemptIds.createId(1, 1));
 
   @BeforeEach
@@ -100,13 +104,87 @@ class KeySchedulerTest {
     assertThat(isHeld).containsExactly(false);
   }
 
+  @Test
+  void endOfABarrierAdvancesNotAllThatWaitBehindIt() {
+    int count = 1000;
+    List<Ticket> otherHolders = new ArrayList<>();
+    List<Ticket> barriers = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      ObjectName other = ObjectName.of("other/" + index);
+      otherHolders.add(new RemoteTicket(HOLDER_SHARD, AttemptIds.createId(1, 2 + index)));
+      scheduler.adoptHolder(
+          otherHolders.get(index),
+          new Footprint(List.of(other), List.of(), List.of()),
+          HOLDER_RANK);
+      barriers.add(addBarrier(200 + index, KEY, other));
+    }
+    scheduler.detachTicket(holder);
+    for (Ticket otherHolder : otherHolders) {
+      scheduler.detachTicket(otherHolder);
+      runTasks();
+    }
+    assertThat(runOrder).isEqualTo(barriers);
+    assertThat(advanceCount).isLessThanOrEqualTo(3 * count);
+  }
+
+  @Test
+  void barriersThatWereReadyGoAheadOfALowerRankOfAnotherShard() {
+    Ticket remote =
+        new RemoteTicket(2, AttemptIds.createId(1, 1)) {
+          @Override
+          protected void advance() {
+            if (!isHolding() && scheduler.canHold(this)) {
+              scheduler.holdKeys(this);
+              runOrder.add(this);
+            }
+          }
+        };
+    scheduler.attachTicket(remote, FOOTPRINT);
+    scheduler.enqueueTicket(remote, 150, false);
+    List<Ticket> expected =
+        List.of(addBarrier(200, KEY), addBarrier(201, KEY), addBarrier(202, KEY), remote);
+    scheduler.detachTicket(holder);
+    runTasks();
+    assertThat(runOrder).isEqualTo(expected);
+  }
+
+  /** Queues an attempt of this shard, which ends as soon as it may run. */
+  private Ticket addBarrier(long rank, ObjectName... keys) {
+    Ticket ticket =
+        new Ticket(0, AttemptIds.createId(1, rank)) {
+          @Override
+          protected boolean isRemote() {
+            return false;
+          }
+
+          @Override
+          protected void advance() {
+            advanceCount++;
+            if (isQueued() && scheduler.requestRun(this)) {
+              runOrder.add(this);
+              scheduler.detachTicket(this);
+            }
+          }
+        };
+    scheduler.attachTicket(ticket, new Footprint(List.of(keys), List.of(), List.of()));
+    scheduler.enqueueTicket(ticket, rank, true);
+    ticket.advance();
+    return ticket;
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+  }
+
   private Ticket attachTicket(int shard, long term) {
     Ticket ticket = new RemoteTicket(shard, AttemptIds.createId(term, 2));
     scheduler.attachTicket(ticket, FOOTPRINT);
     return ticket;
   }
 
-  private static final class RemoteTicket extends Ticket {
+  private static class RemoteTicket extends Ticket {
     RemoteTicket(int coordinator, long attemptId) {
       super(coordinator, attemptId);
     }

@@ -3,6 +3,7 @@ package lockstep.shard.leader.link;
 import java.util.Arrays;
 import java.util.List;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.leader.term.ScanPacer;
 import lockstep.shard.leader.term.Term;
 
 /**
@@ -36,9 +37,20 @@ public final class Retransmitter {
   /** No unanswered message was sent before this time. */
   private long oldestSentNanos;
 
+  private final ScanPacer scanPacer;
+
+  /** The unanswered messages at the last visit. */
+  private int messageCount;
+
+  /** Whether the last visit was paced, so that one more may use the answers to its pings. */
+  private boolean canFollowUp;
+
+  private boolean hasNewAnswer;
+
   public Retransmitter(Term term, List<Sender> senders) {
     this.term = term;
     this.senders = senders;
+    scanPacer = new ScanPacer(term);
     intervalNanos = term.timeouts.getRetransmissionNanos();
     pingNanos = new long[term.shardMap.shardCount()];
     Arrays.fill(pingNanos, term.context.nanoTime());
@@ -56,6 +68,13 @@ public final class Retransmitter {
     if (term.context.nanoTime() - oldestSentNanos < intervalNanos) {
       return;
     }
+    boolean isPaced = scanPacer.tryStartScan(messageCount);
+    if (!isPaced && !(canFollowUp && hasNewAnswer)) {
+      return;
+    }
+    canFollowUp = isPaced;
+    hasNewAnswer = false;
+    messageCount = 0;
     oldestSentNanos = term.context.nanoTime();
     LossDetector detector = this::confirmLoss;
     senders.forEach(sender -> sender.retransmitMessages(detector));
@@ -64,6 +83,7 @@ public final class Retransmitter {
   /** Pings {@code shard} if only that is missing, so that a later call can return true. */
   private boolean confirmLoss(int shard, long sentNanos) {
     long nowNanos = term.context.nanoTime();
+    messageCount++;
     if (sentNanos - oldestSentNanos < 0) {
       oldestSentNanos = sentNanos;
     }
@@ -86,6 +106,7 @@ public final class Retransmitter {
   public void handlePong(int source, LinkMessage.Pong pong) {
     if (pong.term() == term.context.getTerm() && pong.sentNanos() - answeredNanos[source] > 0) {
       answeredNanos[source] = pong.sentNanos();
+      hasNewAnswer = true;
     }
   }
 }

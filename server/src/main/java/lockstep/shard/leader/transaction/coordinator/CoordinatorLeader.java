@@ -16,6 +16,7 @@ import lockstep.shard.leader.object.BundleManager;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Failures;
+import lockstep.shard.leader.term.ScanPacer;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
@@ -45,6 +46,7 @@ public final class CoordinatorLeader {
   private final WithheldResults withheldResults;
   private final Sequencer sequencer;
   private final CallRunner runner;
+  private final ScanPacer scanPacer;
 
   /** How many calls of each piece of code in a row were slow. */
   private final Map<@Nullable BundleId, Integer> slowCallCounts = new HashMap<>();
@@ -66,6 +68,7 @@ public final class CoordinatorLeader {
     this.withheldResults = withheldResults;
     this.sequencer = sequencer;
     this.runner = runner;
+    scanPacer = new ScanPacer(term);
   }
 
   /**
@@ -489,12 +492,14 @@ public final class CoordinatorLeader {
     if (slowCallCounts.size() > MAX_SLOW_BUNDLES) {
       slowCallCounts.clear();
     }
-    sequencer.measureLongestWait();
-    // A key that has just become busy would pass through the coordinators of all its waiters.
-    for (Attempt attempt : sequencer.copyWaitingAttempts()) {
-      var unused = tryReroute(attempt, attempt.footprint);
+    if (scanPacer.tryStartScan(sequencer.getAttemptCount())) {
+      sequencer.measureLongestWait();
+      // A key that has just become busy would pass through the coordinators of all its waiters.
+      for (Attempt attempt : sequencer.copyWaitingAttempts()) {
+        var unused = tryReroute(attempt, attempt.footprint);
+      }
     }
-    if (sequencer.hasAttempts() && term.hasOutage()) {
+    if (sequencer.getAttemptCount() > 0 && term.hasOutage()) {
       for (Attempt attempt : sequencer.copyAttempts()) {
         if (isStalled(attempt)) {
           abortAttempt(attempt, null);

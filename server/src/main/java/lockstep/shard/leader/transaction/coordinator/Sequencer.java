@@ -368,7 +368,7 @@ public final class Sequencer implements Retransmitter.Sender {
     }
   }
 
-  boolean hasAttempts() {
-    return attempts.getSize() > 0;
+  int getAttemptCount() {
+    return attempts.getSize();
   }
 }

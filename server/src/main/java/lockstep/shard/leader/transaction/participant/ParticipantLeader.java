@@ -439,6 +439,9 @@ public final class ParticipantLeader implements Retransmitter.Sender {
 
   /** Drops the queued attempts of unreachable shards, and those that wait for stuck keys. */
   private void refuseStalledAttempts() {
+    if (attempts.getSize() == 0 || !term.hasOutage()) {
+      return;
+    }
     for (RemoteAttempt attempt : attempts.copyEntries()) {
       if (!attempt.isHolding()
           && (!term.context.isShardReachable(attempt.coordinator)
