@@ -17,7 +17,8 @@ A lone `swap!` carries nothing. The sandbox draws its seed on first use, and kee
 map keyed by the payload. A transaction carries 128 bits. A further submission embeds the first payload and the
 readings; encoding the body again had lost the bindings of `dosync-async`, and saw later changes of captured arrays.
 A forwarded call is a new payload. Once a busy key that calls discovered was no longer predicted, a branch of probability 1/2 was taken 164 times in 600,
-so an origin now coordinates each call for which it has a seed or a reading.
+and the first fix kept such a call at its origin. That missed a call whose first run was on another shard and was aborted there, and it took
+the call away from the pool of its busy keys. Now the seed and the readings travel in `Forward`, and return in `Declined`.
 A failover loses the readings. It does not depend on the branch that a run took, so it biases nothing.
 
 `java.util.Random` has 48 bits of state, so ids from it would collide after about 2^24 calls. UUIDs come from SHA-256

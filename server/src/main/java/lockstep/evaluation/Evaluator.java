@@ -2,6 +2,8 @@ package lockstep.evaluation;
 
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.RecordedValues;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs shipped calls. One instance serves all event loops of a node, so it is thread-safe. Only a
@@ -30,10 +32,13 @@ public interface Evaluator {
   Evaluation evaluate(Call call, TransactionInput input);
 
   /**
-   * Returns whether a run of this instance of {@code call} has drawn a seed or read the clock. Only
-   * a further run of the same instance repeats those values.
+   * Returns the seed and the clock readings that further runs of this instance of {@code call}
+   * repeat, or null if no run has used either.
    */
-  default boolean hasRecordedValues(Call call) {
-    return false;
+  default @Nullable RecordedValues findRecordedValues(Call call) {
+    return null;
   }
+
+  /** Makes the runs of this instance of {@code call} repeat the {@code values} of another one. */
+  default void restoreRecordedValues(Call call, RecordedValues values) {}
 }

@@ -11,8 +11,10 @@ import lockstep.evaluation.TransactionInput;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
+import lockstep.protocol.RecordedValues;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.RunEnvironment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs shipped calls in an isolated, instrumented copy of Clojure, which all evaluators of a JVM
@@ -60,8 +62,13 @@ public final class SandboxEvaluator implements Evaluator {
   }
 
   @Override
-  public boolean hasRecordedValues(Call call) {
-    return RunEnvironment.hasCallState(call.payload());
+  public @Nullable RecordedValues findRecordedValues(Call call) {
+    return RunEnvironment.findRecordedValues(call.payload());
+  }
+
+  @Override
+  public void restoreRecordedValues(Call call, RecordedValues values) {
+    RunEnvironment.restoreRecordedValues(call.payload(), values);
   }
 
   private Evaluator createIsolatedEvaluator(

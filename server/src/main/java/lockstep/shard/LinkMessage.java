@@ -5,6 +5,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.UnadmittedPuts;
@@ -115,6 +116,7 @@ public sealed interface LinkMessage {
    * @param canQueueOnStuckKey whether an attempt on one key keeps its rank if that is stuck
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    * @param allDeliveries those of the call if {@code footprint} lacks some, and otherwise empty
+   * @param recordedValues those of the call's earlier runs, on any shard
    */
   @Tag(34)
   record Forward(
@@ -127,12 +129,18 @@ public sealed interface LinkMessage {
       boolean isRetry,
       boolean canQueueOnStuckKey,
       int maxGuessCount,
-      List<DeliveryId> allDeliveries)
+      List<DeliveryId> allDeliveries,
+      @Nullable RecordedValues recordedValues)
       implements LinkMessage {}
 
   /** Answers a {@link Forward} whose attempt has ended with no effect. */
   @Tag(35)
-  record Declined(RequestId request, int forwardNumber, AbortCause cause) implements LinkMessage {}
+  record Declined(
+      RequestId request,
+      int forwardNumber,
+      AbortCause cause,
+      @Nullable RecordedValues recordedValues)
+      implements LinkMessage {}
 
   /** Asks for {@link PutsAppended} on an attempt whose puts are among the first commands. */
   @Tag(36)

@@ -28,6 +28,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import lockstep.evaluation.AtomInput;
 import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.StalledCalls;
 import lockstep.evaluation.TransactionInput;
 import lockstep.function.CapturedCall;
@@ -49,6 +50,22 @@ class SandboxEvaluatorTest {
 
   private static Object compile(String source) {
     return Clojure.var("clojure.core", "load-string").invoke("(ns application) " + source);
+  }
+
+  @Test
+  void copyOfACallRepeatsTheRestoredSeedAndClockReadings() {
+    Call call =
+        sandbox.loadBundle(
+            encodeSwap(
+                compile("(fn [_] [(rand) (random-uuid) (System/nanoTime) (System/nanoTime)])")));
+    Evaluator evaluator = sandbox.evaluator;
+    assertThat(evaluator.findRecordedValues(call)).isNull();
+    Object expected = getResult(evaluator.evaluate(call, createInput(0L)));
+
+    Call copy = new Call(call.bundleId(), call.payload().clone());
+    assertThat(getResult(evaluator.evaluate(copy, createInput(0L)))).isNotEqualTo(expected);
+    evaluator.restoreRecordedValues(copy, evaluator.findRecordedValues(call));
+    assertThat(getResult(evaluator.evaluate(copy, createInput(0L)))).isEqualTo(expected);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
@@ -46,6 +48,11 @@ final class ScriptedEvaluator implements Evaluator {
   private final List<Body> bodies = new ArrayList<>();
   private final Set<BundleId> loadedBundles = new HashSet<>();
   private final List<Runnable> pendingLoads = new ArrayList<>();
+
+  /** Keyed by the identity of a call's payload, as in the sandbox. */
+  private final IdentityHashMap<byte[], RecordedValues> recordedValues = new IdentityHashMap<>();
+
+  private long seedCount;
   boolean isLoadingPaused;
   int runCount;
 
@@ -102,6 +109,16 @@ final class ScriptedEvaluator implements Evaluator {
     }
   }
 
+  @Override
+  public RecordedValues findRecordedValues(Call call) {
+    return recordedValues.get(call.payload());
+  }
+
+  @Override
+  public void restoreRecordedValues(Call call, RecordedValues values) {
+    recordedValues.put(call.payload(), values);
+  }
+
   /** What a {@link Body} can do. */
   final class Run {
     private final Call call;
@@ -120,6 +137,12 @@ final class ScriptedEvaluator implements Evaluator {
     private Run(Call call, TransactionInput input) {
       this.call = call;
       this.input = input;
+    }
+
+    long readSeed() {
+      return recordedValues
+          .computeIfAbsent(call.payload(), payload -> new RecordedValues(0, ++seedCount, List.of()))
+          .lowSeedBits();
     }
 
     /** Returns the value of {@code name}, which is empty for an absent object. */

@@ -3,6 +3,7 @@ package lockstep.sandbox.guard;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The clock samples of one call, in nanoseconds since the epoch. A run replays the samples of
@@ -12,8 +13,18 @@ final class ClockRecording {
   /** Beyond this many readings, as many share a sample, which bounds the memory of a busy wait. */
   private static final int READINGS_PER_SAMPLE = 1024;
 
-  private long[] samples = new long[0];
+  private long[] samples;
   private int sampleCount;
+
+  ClockRecording(List<Long> earlierSamples) {
+    sampleCount = earlierSamples.size();
+    samples = new long[sampleCount];
+    Arrays.setAll(samples, earlierSamples::get);
+  }
+
+  synchronized List<Long> listSamples() {
+    return Arrays.stream(samples, 0, sampleCount).boxed().toList();
+  }
 
   /** Returns reading {@code readingIndex} of a run, which has made all earlier readings. */
   synchronized long getReading(long readingIndex) {

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.CallerLocale;
+import lockstep.protocol.RecordedValues;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class RunEnvironment {
   /** What the runs of a call share. */
   private record CallState(UUID seed, ClockRecording clock) {
     CallState() {
-      this(CallSeeds.createSeed(), new ClockRecording());
+      this(CallSeeds.createSeed(), new ClockRecording(List.of()));
     }
   }
 
@@ -53,9 +54,25 @@ public final class RunEnvironment {
     return Meter.getCurrent().getEnvironment();
   }
 
-  /** Returns whether a run of the call with this very {@code payload} has created its state. */
-  public static boolean hasCallState(byte[] payload) {
-    return CALL_STATES.containsKey(payload);
+  /**
+   * Returns what the runs of the call with this very {@code payload} have recorded, if anything.
+   */
+  public static @Nullable RecordedValues findRecordedValues(byte[] payload) {
+    CallState state = CALL_STATES.find(payload);
+    return state == null
+        ? null
+        : new RecordedValues(
+            state.seed().getMostSignificantBits(),
+            state.seed().getLeastSignificantBits(),
+            state.clock().listSamples());
+  }
+
+  /** Makes the next runs of the call with this very {@code payload} repeat {@code values}. */
+  public static void restoreRecordedValues(byte[] payload, RecordedValues values) {
+    UUID seed = new UUID(values.highSeedBits(), values.lowSeedBits());
+    CALL_STATES.remove(payload);
+    CALL_STATES.computeIfAbsent(
+        payload, () -> new CallState(seed, new ClockRecording(values.clockSamples())));
   }
 
   /** Starts a run of the call that has {@code callPayload}, or with null ends the run. */

@@ -13,8 +13,12 @@ public final class WeakIdentityMap<V> {
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collectedKeys = new ReferenceQueue<>();
 
-  boolean containsKey(Object object) {
-    return !entries.isEmpty() && entries.containsKey(new Key(object, null));
+  @Nullable V find(Object object) {
+    return entries.isEmpty() ? null : entries.get(new Key(object, null));
+  }
+
+  void remove(Object object) {
+    entries.remove(new Key(object, null));
   }
 
   public V computeIfAbsent(Object object, Supplier<V> valueSupplier) {

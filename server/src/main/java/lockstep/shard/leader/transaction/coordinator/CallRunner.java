@@ -7,6 +7,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.inspection.KeySampler;
@@ -70,9 +71,16 @@ public final class CallRunner {
         attempt);
   }
 
-  /** See {@link Evaluator#hasRecordedValues}. */
-  public boolean hasRecordedValues(Call call) {
-    return evaluator.hasRecordedValues(call);
+  /** See {@link Evaluator#findRecordedValues}. */
+  public @Nullable RecordedValues findRecordedValues(Call call) {
+    return evaluator.findRecordedValues(call);
+  }
+
+  /** Makes {@code call} repeat the {@code values} of its runs on another shard, if it had any. */
+  public void restoreRecordedValues(Call call, @Nullable RecordedValues values) {
+    if (values != null) {
+      evaluator.restoreRecordedValues(call, values);
+    }
   }
 
   Evaluation evaluateCall(Call call, TransactionView view) {

@@ -90,6 +90,7 @@ public final class CoordinatorLeader {
   }
 
   public void handleForward(LinkMessage.Forward job) {
+    runner.restoreRecordedValues(job.call(), job.recordedValues());
     RoutedFootprint footprint = term.routeFootprint(job.footprint());
     if (job.footprint().putChannels().isEmpty() && footprint.findPart(term.shard).isEmpty()) {
       selector.reportMovedKeys(job.request().origin(), job.footprint().keys());
@@ -455,7 +456,8 @@ public final class CoordinatorLeader {
   private void declineJob(LinkMessage.Forward job, LinkMessage.AbortCause cause) {
     term.context.sendToShard(
         job.request().origin(),
-        new LinkMessage.Declined(job.request(), job.forwardNumber(), cause));
+        new LinkMessage.Declined(
+            job.request(), job.forwardNumber(), cause, runner.findRecordedValues(job.call())));
   }
 
   private void appendAbort(Attempt attempt) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
@@ -211,17 +212,17 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     if (transaction.forwardCount + transaction.parkCount > 0) {
       installBundle(transaction);
     }
-    // An ordered call is not forwarded, so that its attempt cannot outlive this term. Nor is one
-    // whose run here drew a seed or read the clock, because its next run must see the same values.
-    boolean mustStayHere =
-        transaction.operation.isOrdered() || runner.hasRecordedValues(transaction.operation.call());
+    // An ordered call is not forwarded, so that its attempt cannot outlive this term.
+    boolean mustStayHere = transaction.operation.isOrdered();
     KeyMatch match =
         mustStayHere || transaction.parkCount > MAX_PARKINGS_WITH_MATCH
             ? KeyMatch.NONE
             : selector.findMatch(footprint.getNames());
     int shard =
         mustStayHere ? term.shard : selector.selectCoordinator(transaction.footprint, match);
-    LinkMessage.Forward job = transaction.createJob(footprint.getNames(), mustStayHere);
+    RecordedValues recordedValues =
+        shard == term.shard ? null : runner.findRecordedValues(transaction.operation.call());
+    LinkMessage.Forward job = transaction.createJob(footprint.getNames(), recordedValues);
     if (shard == term.shard) {
       waitQueue.changeState(
           transaction,
@@ -286,7 +287,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     RunningTransaction transaction = findTransaction(declined.request());
     if (transaction == null || transaction.forwardCount != declined.forwardNumber()) {
       return;
-    } else if (transaction.state instanceof Bound bound && bound.coordinator == source) {
+    }
+    runner.restoreRecordedValues(transaction.operation.call(), declined.recordedValues());
+    if (transaction.state instanceof Bound bound && bound.coordinator == source) {
       bound.abortCause = declined.cause();
     } else if (transaction.state instanceof Forwarded forwarded
         && forwarded.coordinator() == source) {

@@ -5,6 +5,7 @@ import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.session.RequestSizes;
 import lockstep.shard.leader.session.RunningRequest;
@@ -101,7 +102,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   }
 
   /** Returns the message that gives the transaction to its next coordinator, on {@code names}. */
-  LinkMessage.Forward createJob(Footprint names, boolean mustStayHere) {
+  LinkMessage.Forward createJob(Footprint names, @Nullable RecordedValues recordedValues) {
     List<DeliveryId> deliveries = operation.listAllDeliveries();
     return new LinkMessage.Forward(
         request,
@@ -110,10 +111,11 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
         names,
         turnChannels,
         operation.unadmittedPuts(),
-        isRetry || mustStayHere,
+        isRetry || operation.isOrdered(),
         !failsFast && !operation.areKeysPredicted(),
         maxGuessCount,
-        names.deliveries().size() < deliveries.size() ? deliveries : List.of());
+        names.deliveries().size() < deliveries.size() ? deliveries : List.of(),
+        recordedValues);
   }
 
   /** Updates {@link #footprint} from the runs of an aborted attempt. */
