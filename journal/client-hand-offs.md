@@ -43,10 +43,27 @@ Shares are of one worker process, whose total also fell.
 | A result touches no future, and the reads of new requests overlap; the server was 18% slower too | 485,000 | 1.8 | 6.6 |
 
 The last row is within the noise. In its profile the first reads of a request fell from 6.0% to 3.2%. The time of the I/O thread is cache misses on objects that
-callers wrote, so 700,000 swaps/s from one client were not shown. Up to four clients now get an I/O thread each if the process has 12 cores, which was not measured by itself.
+callers wrote, so 700,000 swaps/s from one client were not shown. A process with 8 to 15 cores now has two I/O threads instead of one, which was not measured by itself.
 
 The closed loop of `bench dispatch` polled its window every 200 µs on four threads, which was 18% of the producer process, or about 5 µs per task at 23,000/s.
 It now polls a window of 4,096 every millisecond. That gain belongs to the benchmark, is at most those 5 µs, and was not measured by itself.
+
+## The dispatch job
+
+Three servers of 4 cores, 20 client cores and 4,096 tasks in flight, on a virtual AMD EPYC. These are single runs with a tenth of the data, and with faster
+servers than those of 0.3.0, whose clients took 236 to 254 µs there. Steal time moved the figures more than any variant did.
+
+| Variant | Steal | Tasks/s | Client µs | Context switches |
+|---|---|---|---|---|
+| Blocking, JDK 17, three I/O threads per worker process | 6%, 24% | 74,900, 44,700 | 197, 259 | 3.9, 4.3 |
+| One I/O thread | 0% | 87,500 | 178 | 3.8 |
+| Transparent huge pages | 8% | 74,800 | 192 | 3.9 |
+| No waker thread | 9% | 72,800 | 204 | 3.9 |
+| No `BacklogLimit` | 41% | 32,800 | 301 | 4.2 |
+| Virtual threads, JDK 25 | 16% | 70,800 | 108 | 0.7 |
+| Futures, JDK 17 | 9% | 55,000 | 101 | 0.9 |
+
+The target of 0.7 times on JDK 17 was not reached: the best run has 0.73. More I/O threads gained nothing, so such a process has two again.
 
 ## Batch operations
 

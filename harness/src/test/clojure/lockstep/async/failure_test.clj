@@ -153,6 +153,7 @@
                                          "delivery-count" #(ls/dosync (lsa/delivery-count channel 1))
                                          "get-failure" #(ls/dosync (lsa/get-failure channel 1))
                                          "delete!" #(ls/dosync (lsa/delete! channel))
+                                         "take-batch!" #(ls/dosync (lsa/take-batch! channel 2))
                                          "scan" #(ls/dosync (vec (ls/scan client "")))}]
       (is (thrown-with-msg? Exception
                             (re-pattern (str "/" operation " -> this operation runs only in a client"))

@@ -10,12 +10,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import lockstep.client.session.ClientMemoryBudget;
+import lockstep.function.ClientOnly;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of an operation in progress. The event loop only hands over a supplier; decoding and
  * the application's callbacks run on the waiting thread or on the callback executor.
  */
+@ClientOnly
 public final class PendingResult<T extends @Nullable Object> {
   /** Longer than a failover. */
   private static final long INTERRUPT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);

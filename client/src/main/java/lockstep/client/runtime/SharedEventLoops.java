@@ -12,11 +12,9 @@ import lockstep.transport.NettyEventLoop;
 public final class SharedEventLoops {
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
-  /**
-   * Up to four busy clients get a thread each, unless that leaves too few cores for their callers.
-   */
+  /** From 8 cores there are at least two, because one limits the rate of asynchronous calls. */
   private static final int MAX_LOOP_COUNT =
-      Math.max(Math.max(1, PROCESSOR_COUNT / 8), Math.min(4, PROCESSOR_COUNT / 3));
+      Math.max(Math.max(1, PROCESSOR_COUNT / 8), Math.min(2, PROCESSOR_COUNT / 4));
 
   private static final Map<NettyEventLoop, Integer> CLIENT_COUNTS = new LinkedHashMap<>();
 
