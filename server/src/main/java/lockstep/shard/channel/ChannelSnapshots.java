@@ -1,6 +1,5 @@
 package lockstep.shard.channel;
 
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
