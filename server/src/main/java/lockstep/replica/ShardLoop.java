@@ -136,7 +136,7 @@ public final class ShardLoop
     clients.handleTick();
     context.getTimers().runDueTimers();
     hosts.forEach(ShardHost::handleTick);
-    schedule(services.timeouts().getShardTickNanos(), this::handleTick);
+    schedule(meter.scheduleTick(), this::handleTick);
   }
 
   @Override

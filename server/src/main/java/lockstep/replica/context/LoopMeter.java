@@ -41,6 +41,7 @@ public final class LoopMeter {
   private long clockNanos;
   private long busyNanos;
   private long lastTickNanos;
+  private long nextTickNanos;
   private long lastCpuWaitNanos;
 
   LoopMeter(EventLoop loop, int shardCount, long tickNanos) {
@@ -49,6 +50,7 @@ public final class LoopMeter {
     tickNanosByShard = new long[shardCount];
     totalNanosByShard = new long[shardCount];
     lastTickNanos = loop.nanoTime();
+    nextTickNanos = lastTickNanos + tickNanos;
   }
 
   public Reading getReading() {
@@ -80,7 +82,7 @@ public final class LoopMeter {
     long elapsedNanos = Math.max(1, clockNanos - lastTickNanos);
     long cpuWaitNanos = loop.getCpuWaitNanos();
     // The loop's own work is subtracted, because that would delay any other node as much.
-    delays.add(Math.max(0, elapsedNanos - tickNanos - busyNanos) + cpuWaitNanos - lastCpuWaitNanos);
+    delays.add(Math.max(0, clockNanos - nextTickNanos - busyNanos) + cpuWaitNanos - lastCpuWaitNanos);
     double followerUtilization = (double) distributeBusyTime(isLed) / elapsedNanos;
     double previous = reading.followerUtilization();
     double weight = (double) elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
@@ -92,6 +94,14 @@ public final class LoopMeter {
     lastTickNanos = clockNanos;
     lastCpuWaitNanos = cpuWaitNanos;
     busyNanos = 0;
+  }
+
+  /** Returns the delay of the next tick. The loops of a node tick together, in one wake-up. */
+  public long scheduleTick() {
+    long nowNanos = loop.nanoTime();
+    long latestNanos = nowNanos + tickNanos * 3 / 2;
+    nextTickNanos = latestNanos - Math.floorMod(latestNanos, tickNanos);
+    return nextTickNanos - nowNanos;
   }
 
   /** Moves by up to a quarter toward the median since the last tick, which ignores a pause. */
