@@ -1,7 +1,5 @@
 package lockstep.transport;
 
-import static lockstep.transport.LoopPool.MAX_CYCLE_NANOS;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * batches. journal/loop-pool.md has the measurements. Not thread-safe.
  */
 final class CycleScheduler<T extends CycleScheduler.Loop> {
+  /** The time after which the next cycle starts, even if turns of this one have not ended. */
+  static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+
   /** Well before the deadline, because the output of a turn that misses it waits a whole cycle. */
   static final long TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
@@ -26,7 +27,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
 
   /** A source of turns, which never overlap. */
   static class Loop {
-    /** Whether its turns mostly wait for the disk. They start first, and need no core. */
+    /** Whether its turns mostly wait for the disk. They start first, and delay no cycle. */
     final boolean isBlocking;
 
     /** A moving average of its turns, from 1 to {@link #TARGET_NANOS}. */
@@ -67,13 +68,12 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
 
   /** Returns the loop that a free thread is to run, or null if that thread should sleep. */
   @Nullable T startTurn(long nowNanos) {
-    if (isCycleOverdue(nowNanos)
-        || (isCycleOpen && readyLoops.isEmpty() && countActiveTurns(nowNanos, true) == 0)) {
+    if (isNextCycleDue(nowNanos)) {
       isCycleOpen = false;
       addReadyLoop(network);
     }
     T loop = readyLoops.peek();
-    if (loop == null || (!loop.isBlocking && countActiveTurns(nowNanos, false) >= coreCount)) {
+    if (loop == null || (!loop.isBlocking && countActiveTurns(nowNanos) >= coreCount)) {
       return null;
     }
     readyLoops.remove();
@@ -112,8 +112,10 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
     return isCycleOpen ? Math.max(0, cycleStartNanos + MAX_CYCLE_NANOS - nowNanos) : 0;
   }
 
-  private boolean isCycleOverdue(long nowNanos) {
-    return isCycleOpen && nowNanos - cycleStartNanos >= MAX_CYCLE_NANOS;
+  private boolean isNextCycleDue(long nowNanos) {
+    return isCycleOpen
+        && (nowNanos - cycleStartNanos >= MAX_CYCLE_NANOS
+            || (readyLoops.isEmpty() && countActiveTurns(nowNanos) == 0));
   }
 
   /**
@@ -128,23 +130,23 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
       long remainingNanos = Math.max(0, loop.startNanos + loop.expectedNanos - nowNanos);
       spareNanos += Math.max(0, cycleStartNanos + TARGET_NANOS - nowNanos - remainingNanos);
     }
-    if (readyNanos + (isCycleOverdue(nowNanos) ? 1 : 0) <= spareNanos) {
+    if (readyNanos + (isNextCycleDue(nowNanos) ? 1 : 0) <= spareNanos) {
       return false;
     }
     int blockingCount = !readyLoops.isEmpty() && readyLoops.element().isBlocking ? 1 : 0;
-    return countActiveTurns(nowNanos, false) + wakingCount < coreCount + blockingCount;
+    return countActiveTurns(nowNanos) + wakingCount < coreCount + blockingCount;
   }
 
   boolean hasRunningLoops() {
     return !runningLoops.isEmpty();
   }
 
-  /** Counts the turns that have not stalled. */
-  private int countActiveTurns(long nowNanos, boolean includesBlocking) {
+  /** Counts the turns that compute and have not stalled. */
+  private int countActiveTurns(long nowNanos) {
     int count = 0;
     for (int index = 0; index < runningLoops.size(); index++) {
       T loop = runningLoops.get(index);
-      if ((includesBlocking || !loop.isBlocking) && nowNanos - loop.startNanos < STALL_NANOS) {
+      if (!loop.isBlocking && nowNanos - loop.startNanos < STALL_NANOS) {
         count++;
       }
     }

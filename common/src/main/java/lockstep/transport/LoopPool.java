@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * but they may run on different threads. No thread is ever interrupted. Thread-safe.
  */
 public final class LoopPool {
-  /** The time after which the next cycle starts, even if turns of this one have not ended. */
-  public static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
-
   /** How often the monitor looks for a turn that takes longer than expected. */
   private static final long MONITOR_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 

@@ -1,8 +1,8 @@
 package lockstep.transport;
 
+import static lockstep.transport.CycleScheduler.MAX_CYCLE_NANOS;
 import static lockstep.transport.CycleScheduler.STALL_NANOS;
 import static lockstep.transport.CycleScheduler.TARGET_NANOS;
-import static lockstep.transport.LoopPool.MAX_CYCLE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import lockstep.transport.CycleScheduler.Loop;
@@ -57,6 +57,15 @@ class CycleSchedulerTest {
     assertThat(scheduler.startTurn(10)).isNull();
     assertThat(scheduler.getRemainingNanos(10)).isEqualTo(MAX_CYCLE_NANOS - 10);
     assertThat(scheduler.startTurn(MAX_CYCLE_NANOS)).isSameAs(network);
+  }
+
+  @Test
+  void syncDelaysNoCycle() {
+    Loop wal = addLoop(TARGET_NANOS, true);
+    scheduler.finishTurn(network, 0);
+    assertThat(scheduler.startTurn(0)).isSameAs(wal);
+    assertThat(scheduler.needsThread(0, 0)).isTrue();
+    assertThat(scheduler.startTurn(0)).isSameAs(network);
   }
 
   @Test

@@ -14,7 +14,7 @@ class DispatchCostTest {
   void messagesAndLogStayWithinTheirLimits() {
     ContentionReport report =
         ContentionReport.runSimulation(
-            "--pattern TASK --shards 16 --clients 16 --rates 3000,3000,6000");
+            "--pattern TASK --shards 16 --clients 16 --cycle-us 700 --rates 3000,3000,6000");
     SoftAssertions.assertSoftly(
         softly -> {
           assertCost(softly, report, "client messages", 3.75);

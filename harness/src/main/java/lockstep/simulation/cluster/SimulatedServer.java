@@ -66,6 +66,7 @@ public final class SimulatedServer {
   private int outageCount = 1;
 
   private List<EventLoop> shardLoops = List.of();
+  private @Nullable SimulatedLoop networkLoop;
   private StalledCalls stalledCalls = new StalledCalls();
   private long freeDiskBytes = 1L << 40;
   private long startTime;
@@ -108,6 +109,11 @@ public final class SimulatedServer {
 
   public void executeOnShardLoops(Runnable task) {
     shardLoops.forEach(loop -> loop.execute(task));
+  }
+
+  /** Makes the cycles of the running process last at least {@code nanos}, as load would. */
+  public void setCycleNanos(long nanos) {
+    Objects.requireNonNull(networkLoop).setCycleNanos(nanos);
   }
 
   /** Sets the maximum heap of later starts. */
@@ -313,16 +319,14 @@ public final class SimulatedServer {
             .toList();
     ProcessSupervisor supervisor = new ProcessSupervisor(started);
     memory = options.limits().createMemoryBudget();
-    SimulatedLoop walThread = started.createThread(disk::drawLatency);
-    SimulatedLoop networkLoop = started.createLoop();
-    networkLoop.setCycleCondition(walThread::hasWork);
+    networkLoop = started.createLoop();
     NodeEnvironment environment =
         new NodeEnvironment(
             started.createLoop(),
             networkLoop,
             shardLoops,
             /* coreCount= */ shardLoops.size(),
-            disk.allowBlockingSyncs(walThread),
+            disk.createSyncingThread(started),
             background,
             network.attachProcess(host, started),
             disk.mount(started),

@@ -57,6 +57,12 @@ public final class ContentionCommand implements Callable<Integer> {
       description = "CPU time of each message that a leader handles.")
   double inputCpuMicros;
 
+  @Option(
+      names = "--cycle-us",
+      paramLabel = "US",
+      description = "Least time between the cycles of a server, which load causes on a real one.")
+  int cycleMicros;
+
   @Option(names = "--servers", paramLabel = "N", description = "Number of servers.")
   int serverCount = 5;
 
@@ -106,6 +112,9 @@ public final class ContentionCommand implements Callable<Integer> {
     if (hopMillis != null && !(hopMillis >= 0.01 && hopMillis <= 25)) {
       throw new ParameterException(spec.commandLine(), "--hop-ms must be from 0.01 to 25");
     }
+    if (cycleMicros < 0 || cycleMicros > 10_000) {
+      throw new ParameterException(spec.commandLine(), "--cycle-us must be from 0 to 10000");
+    }
     if (!(inputCpuMicros >= 0 && inputCpuMicros <= 1000)) {
       throw new ParameterException(spec.commandLine(), "--input-cpu-us must be from 0 to 1000");
     }
@@ -132,9 +141,9 @@ public final class ContentionCommand implements Callable<Integer> {
             pattern,
             hopMillis == null
                 ? ContentionRun.Delays.createForCommit(
-                    (long) (commitMillis * MILLISECOND), inputCpuNanos)
+                    (long) (commitMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND)
                 : ContentionRun.Delays.createForHop(
-                    (long) (hopMillis * MILLISECOND), inputCpuNanos),
+                    (long) (hopMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND),
             new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount),
             isChecked);
     List<ContentionRun.Window> windows = new ArrayList<>();

@@ -36,16 +36,16 @@ final class ContentionRun {
   record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount) {}
 
   /** The delays of the hardware, in nanoseconds. {@code inputCpu} is per message to a leader. */
-  record Delays(long minHop, long maxHop, long maxSync, long inputCpu) {
+  record Delays(long minHop, long maxHop, long maxSync, long inputCpu, long cycle) {
     /** A round trip averages two thirds of {@code commitNanos}, and a sync the rest. */
-    static Delays createForCommit(long commitNanos, long inputCpu) {
+    static Delays createForCommit(long commitNanos, long inputCpu, long cycle) {
       long maxHop = commitNanos * 6 / 10;
-      return new Delays(maxHop / 8, maxHop, commitNanos / 4, inputCpu);
+      return new Delays(maxHop / 8, maxHop, commitNanos / 4, inputCpu, cycle);
     }
 
     /** Only the network takes time, so a latency counts sequential hops. */
-    static Delays createForHop(long hopNanos, long inputCpu) {
-      return new Delays(hopNanos, hopNanos + 1, 20 * MICROSECOND, inputCpu);
+    static Delays createForHop(long hopNanos, long inputCpu, long cycle) {
+      return new Delays(hopNanos, hopNanos + 1, 20 * MICROSECOND, inputCpu, cycle);
     }
   }
 
@@ -107,6 +107,7 @@ final class ContentionRun {
             new SimulatedCluster.CustomMachines(meter, isChecked));
     List<ClientCore> clients = new ArrayList<>();
     cluster.createCluster();
+    cluster.getServers().forEach(server -> server.setCycleNanos(delays.cycle()));
     for (int index = 0; index < size.clientCount(); index++) {
       String name = "client" + index;
       SimulatedProcess process = new SimulatedProcess(scheduler, name, 10 * MICROSECOND);

@@ -81,11 +81,7 @@ public final class SimulatedDisk {
    * lock during those.
    */
   public Executor createSyncingThread(SimulatedProcess process) {
-    return allowBlockingSyncs(process.createThread(this::drawLatency));
-  }
-
-  /** As {@link #createSyncingThread}, for a {@code thread} that waits for {@link #drawLatency}. */
-  public Executor allowBlockingSyncs(Executor thread) {
+    Executor thread = process.createThread(this::drawLatency);
     return task ->
         thread.execute(
             () -> {

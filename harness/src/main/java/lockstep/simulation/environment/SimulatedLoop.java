@@ -1,10 +1,8 @@
 package lockstep.simulation.environment;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import lockstep.transport.EventLoop;
-import lockstep.transport.LoopPool;
 
 /**
  * A thread that works in turns, like a Netty loop: the pending socket events, then a random number
@@ -21,7 +19,7 @@ public final class SimulatedLoop implements EventLoop {
   private final Runnable turnTask = this::runTurn;
   private boolean isTurnPending;
   private long lastTurnTime;
-  private BooleanSupplier isCycleOpen = () -> false;
+  private long cycleNanos;
   private long cpuWaitNanos;
 
   /** The virtual time at which the work that has been charged ends. */
@@ -82,13 +80,9 @@ public final class SimulatedLoop implements EventLoop {
         });
   }
 
-  /** Like the network loop of a {@link LoopPool}, waits for the deadline of an open cycle. */
-  public void setCycleCondition(BooleanSupplier isCycleOpen) {
-    this.isCycleOpen = isCycleOpen;
-  }
-
-  public boolean hasWork() {
-    return isTurnPending;
+  /** Sets the least time between turns, as other loops do for a loaded server's network loop. */
+  public void setCycleNanos(long nanos) {
+    cycleNanos = nanos;
   }
 
   void addSocketEvent(Runnable event) {
@@ -99,12 +93,9 @@ public final class SimulatedLoop implements EventLoop {
   private void requestTurn() {
     if (!isTurnPending) {
       isTurnPending = true;
-      long cycleNanos =
-          isCycleOpen.getAsBoolean()
-              ? lastTurnTime + LoopPool.MAX_CYCLE_NANOS - process.scheduler.getTime()
-              : 0;
+      long pauseNanos = lastTurnTime + cycleNanos - process.scheduler.getTime();
       process.schedule(
-          Math.max(cycleNanos, getRemainingWorkNanos() + wakeUpDelay.getAsLong()), turnTask);
+          Math.max(pauseNanos, getRemainingWorkNanos() + wakeUpDelay.getAsLong()), turnTask);
     }
   }
 

@@ -40,7 +40,7 @@ public final class SimulatedProcess {
   }
 
   /** Creates a single thread that waits for {@code delay} before it starts its queued tasks. */
-  public SimulatedLoop createThread(LongSupplier delay) {
+  public Executor createThread(LongSupplier delay) {
     return new SimulatedLoop(this, delay);
   }
 

@@ -82,7 +82,8 @@ public final class LoopMeter {
     long elapsedNanos = Math.max(1, clockNanos - lastTickNanos);
     long cpuWaitNanos = loop.getCpuWaitNanos();
     // The loop's own work is subtracted, because that would delay any other node as much.
-    delays.add(Math.max(0, clockNanos - nextTickNanos - busyNanos) + cpuWaitNanos - lastCpuWaitNanos);
+    delays.add(
+        Math.max(0, clockNanos - nextTickNanos - busyNanos) + cpuWaitNanos - lastCpuWaitNanos);
     double followerUtilization = (double) distributeBusyTime(isLed) / elapsedNanos;
     double previous = reading.followerUtilization();
     double weight = (double) elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
