@@ -227,6 +227,29 @@ class UnrelatedOutageTest {
     assertThat(client.getReturned(sequence)).isEqualTo("aab");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalTakesOneRunAndNoCoordinationByTheChannel(boolean hasHealthyKey) {
+    ObjectName channel = createChannel(2);
+    TestClient worker = fixture.connect(2);
+    worker.put(channel, "task");
+    worker.demand(channel, 1);
+    ObjectName lostKey = fixture.createName("lost", 0);
+    List<ObjectName> keys = hasHealthyKey ? List.of(key, lostKey) : List.of(lostKey);
+    fixture.shards.get(0).isDown = true;
+    client.failsFast = true;
+    long sequence =
+        client.transact(
+            keys,
+            List.of(worker.deliveries.get(0).id()),
+            List.of(),
+            run -> keys.stream().map(name -> run.append(name, "a")).toList().toString());
+    fixture.settle();
+    assertThat(client.results.get(sequence)).isEqualTo(new Result.ShardUnreachable(0));
+    assertThat(fixture.findMessages(LinkMessage.Forward.class)).isEmpty();
+    assertThat(fixture.evaluator.runCount).isEqualTo(1);
+  }
+
   @Test
   void failFastAcknowledgementIsRefused() {
     client.failsFast = true;

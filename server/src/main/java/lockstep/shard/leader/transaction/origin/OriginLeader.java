@@ -219,7 +219,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             ? KeyMatch.NONE
             : selector.findMatch(footprint.getNames());
     int shard =
-        mustStayHere ? term.shard : selector.selectCoordinator(transaction.footprint, match);
+        mustStayHere || transaction.hasOnlyDroppedKeys() ? term.shard : selector.selectCoordinator(transaction.footprint, match);
     RecordedValues recordedValues =
         shard == term.shard ? null : runner.findRecordedValues(transaction.operation.call());
     LinkMessage.Forward job = transaction.createJob(footprint.getNames(), recordedValues);
@@ -345,7 +345,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     transaction.fullChannel = fullChannel;
     if (fullChannel == null
         && term.hasOutage()
-        && (transaction.dropUnreachableDeliveries(term) || transaction.dropUnneededNames())) {
+        && (transaction.dropUnreachableDeliveries(term) || transaction.dropUnreachableKeys(term) || transaction.dropUnneededNames())) {
       dispatchTransaction(transaction);
       return;
     } else if (fullChannel != null

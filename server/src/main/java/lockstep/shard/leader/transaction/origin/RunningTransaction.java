@@ -146,6 +146,23 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     return droppedCount > 0;
   }
 
+  /**
+   * Before the first run, drops the predicted keys of unreachable shards, and returns whether there
+   * were any. With the others, one run shows whether the call needs them.
+   */
+  boolean dropUnreachableKeys(Term term) {
+    if (needed != null || operation.isOrdered()) {
+      return false;
+    }
+    List<ObjectName> remaining =
+        footprint.keys().stream()
+            .filter(key -> term.context.isShardReachable(term.findOwner(key)))
+            .toList();
+    boolean hasDropped = remaining.size() < footprint.keys().size();
+    footprint = new Footprint(remaining, footprint.deliveries(), footprint.putChannels());
+    return hasDropped;
+  }
+
   /** Returns whether it has dropped a delivery. The call may capture one and not use it. */
   boolean dropUnreachableDeliveries(Term term) {
     List<DeliveryId> remaining =
@@ -159,6 +176,16 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     }
     footprint = new Footprint(footprint.keys(), remaining, footprint.putChannels());
     return true;
+  }
+
+  /**
+   * Returns whether only deliveries remain of a prediction with keys. In an outage, the shard of
+   * their channel would otherwise coordinate the discoveries of all such transactions.
+   */
+  boolean hasOnlyDroppedKeys() {
+    return footprint.keys().isEmpty()
+        && footprint.putChannels().isEmpty()
+        && !operation.keys().isEmpty();
   }
 
   void restoreDeliveries() {
