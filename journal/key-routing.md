@@ -47,11 +47,14 @@ In one profile of dispatch, counting took 1.1% of the servers' CPU, lookups in t
 | Rate, round trip | Lost shards of 16 | Tasks that need one | On time |
 |---|---|---|---|
 | 4,000/s, none | 1, no pool | 13% | 99.1% |
-POOLROW| 30,000/s, 5 ms | 1, no pool | 13% | **3.5%** |
+| 800/s, 10 ms, all on 3 cores | 2, with a pool of 4 keys | 34% | 86.0% |
+| 4,000/s, 10 ms, all on 8 cores, nearly all handlers busy before the loss | 3, with a pool of 16 keys | 44% | **0%** |
+| 30,000/s, 5 ms | 1, no pool | 13% | **3.5%** |
 | 30,000/s, 5 ms | 2, with a pool of 149 keys | 34% | **5.6%** |
 
-The collapse at 30,000/s is unexplained. It does not need the pool. Those runs had all processes unpinned on one machine, and 600 to 850 µs of server CPU per finished task.
-The suspects are handlers that wait for the lost shard in the first two seconds, and the redeliveries of those that fail fast. 0.3.0 was not run that way.
+The collapse at 30,000/s does not need the pool. Those runs had all processes unpinned on one machine, and 600 to 850 µs of server CPU per finished task. 0.3.0 was not run that way.
+One cause shows in the code: a task that needed a lost shard dropped all its keys, and the channel's shard then coordinated one discovery after another, again for each redelivery.
+It now keeps its healthy keys, and is refused after one run at its origin. **The table predates that change, whose effect is not measured.** Handlers that wait for writes already sent are the other suspect.
 
 ## Names that a call does not use
 

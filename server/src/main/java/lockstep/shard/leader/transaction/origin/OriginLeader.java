@@ -219,7 +219,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             ? KeyMatch.NONE
             : selector.findMatch(footprint.getNames());
     int shard =
-        mustStayHere || transaction.hasOnlyDroppedKeys() ? term.shard : selector.selectCoordinator(transaction.footprint, match);
+        mustStayHere || transaction.hasOnlyDroppedKeys()
+            ? term.shard
+            : selector.selectCoordinator(transaction.footprint, match);
     RecordedValues recordedValues =
         shard == term.shard ? null : runner.findRecordedValues(transaction.operation.call());
     LinkMessage.Forward job = transaction.createJob(footprint.getNames(), recordedValues);
@@ -345,7 +347,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     transaction.fullChannel = fullChannel;
     if (fullChannel == null
         && term.hasOutage()
-        && (transaction.dropUnreachableDeliveries(term) || transaction.dropUnreachableKeys(term) || transaction.dropUnneededNames())) {
+        && (transaction.dropUnreachableDeliveries(term)
+            || transaction.dropUnreachableKeys(term)
+            || transaction.dropUnneededNames())) {
       dispatchTransaction(transaction);
       return;
     } else if (fullChannel != null
