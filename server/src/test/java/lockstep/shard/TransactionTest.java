@@ -478,6 +478,31 @@ class TransactionTest {
   }
 
   @Test
+  void largeOutboxIsResentInParts() {
+    holdCommands(LinkCommand.Decision.class);
+    int count = 20;
+    for (int index = 0; index < count; index++) {
+      String value = String.valueOf((char) ('a' + index)).repeat(512 << 10);
+      client.transact(
+          List.of(first, second),
+          run -> run.append(first, run.write(second, value).substring(0, 1)));
+      fixture.settle();
+    }
+    assertThat(fixture.readValue(first)).hasSize(count);
+    fixture.takeHeldMessages();
+
+    holdCommands(LinkCommand.Decision.class);
+    fixture.shards.get(0).leader.handleLinkMessage(1, new LinkMessage.Resend(0));
+    fixture.settle();
+    List<ShardFixture.Envelope> firstPart = fixture.takeHeldMessages();
+    // The commands that reach 4 MiB, and the last one.
+    assertThat(firstPart).hasSize(9);
+    fixture.messagesInFlight.addAll(firstPart);
+    fixture.settle();
+    assertThat(fixture.readValue(second)).startsWith("t");
+  }
+
+  @Test
   void deposedLeaderDropsCommandsThatContradictItsState() {
     Effects effects =
         new Effects(List.of(new ObjectWrite.SetValue(second, new byte[1])), List.of(), List.of());

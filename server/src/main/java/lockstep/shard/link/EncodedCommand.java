@@ -56,6 +56,10 @@ public final class EncodedCommand {
     return encoded;
   }
 
+  public int countBytes() {
+    return bytes.length;
+  }
+
   /** Decodes the bytes at most once. */
   public LinkCommand decode() {
     if (decoded == null) {

@@ -29,6 +29,9 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
 
   static final long MAX_OUTBOX_BYTES = 64 << 20;
 
+  /** A leader holds a copy of each message until it may send it. */
+  private static final long MAX_RESENT_BYTES = 4 << 20;
+
   private static final int MAX_UNREPORTED_COMMANDS = 256;
 
   private static final long NO_GAP = -1;
@@ -152,10 +155,21 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
       peer.lastProgressNanos = term.context.nanoTime();
     }
     if (message instanceof LinkMessage.Resend && count == peer.acknowledgedCount) {
-      long sequence = count;
-      for (EncodedCommand command : peer.link.copyOutbox(count)) {
-        term.context.sendToShard(source, new LinkMessage.Deliver(sequence++, command));
+      resendCommands(peer);
+    }
+  }
+
+  /** If it leaves commands out, the last one makes the receiver report the remaining gap. */
+  private void resendCommands(Peer peer) {
+    long sequence = peer.acknowledgedCount;
+    long byteCount = 0;
+    for (EncodedCommand command : peer.link.copyOutbox(sequence)) {
+      if (byteCount >= MAX_RESENT_BYTES) {
+        repeatLastCommand(peer);
+        return;
       }
+      byteCount += command.countBytes();
+      term.context.sendToShard(peer.link.getShard(), new LinkMessage.Deliver(sequence++, command));
     }
   }
 
