@@ -8,7 +8,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Subsystem | Entries |
 |---|---|
 | Replication | [Our own Raft](own-raft.md), [outcomes instead of calls](replication-form.md), [values as deltas](value-deltas.md), [the steps of a replica](replica-steps.md) |
-| Storage | [The WAL](wal.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
+| Storage | [The WAL](wal.md), [topics](topics.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
 | Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md) |
 | Recovery | [Backup and restore](backup.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md), [the lineage of a forced history](force-lineage.md) |
 | Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [the shard count](shard-count.md) |

@@ -42,7 +42,7 @@
                       (lsa/ack! tasks task)
                       (let [driver (dispatch/apply-task! task charge)]
                         (lsa/put! events {:task (:id task) :parcel (:parcel task) :charge charge}
-                                  {:key (+ (:id task) (:version driver))})
+                                  {:key (:serial @(:parcel task))})
                         driver)))))))
 
 (defn- select-dispatch-function [client prefix ^DispatchSettings settings]

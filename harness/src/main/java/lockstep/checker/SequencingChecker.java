@@ -286,7 +286,7 @@ public final class SequencingChecker {
         (key, execute) ->
             require(
                 !execute.execution().localEffects().writes().isEmpty()
-                    || execute.execution().parts().stream().anyMatch(Execution.Part::hasPuts)
+                    || execute.execution().parts().stream().anyMatch(Execution.Part::hasChannelPuts)
                     || !execute.execution().localEffects().puts().isEmpty(),
                 "own shards",
                 "ran on shard " + key.coordinator(),

@@ -41,7 +41,7 @@ public final class TopicChecker {
       TopicHistory.Put put = history.puts.get(value);
       if (put == null
           || put.isNotApplied
-          || put.commitTime < subscription.excludedUntilTime
+          || (put.clientId >= 0 && put.commitTime < subscription.excludedUntilTime)
           || put.startTime > subscription.excludedFromTime) {
         throw createViolation(subscription, "got value " + value + ", which it must not have");
       }

@@ -63,7 +63,10 @@ public final class TopicHistory {
     public final String name;
     public final List<Delivery> deliveries = new ArrayList<>();
 
-    /** It gets no put that committed before the first, and each that started after the second. */
+    /**
+     * It gets no plain put that committed before the first, and each put that started after the
+     * second. A transaction's put gets its time only when it reaches its partition.
+     */
     public long excludedUntilTime;
 
     public long includedFromTime;

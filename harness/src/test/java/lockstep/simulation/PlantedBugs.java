@@ -455,6 +455,11 @@ final class PlantedBugs {
             "requireNonNull(header).manifest()",
             "lockstep.storage.SegmentManifest.EMPTY"),
         new PlantedBug(
+            "a put on a topic overtakes a transaction that has returned",
+            "shard.leader.channel.TopicBarrier",
+            "return grantedKeys.isGranted(key) ? List.of(key) : List.of();",
+            "return List.of();"),
+        new PlantedBug(
             "a replay writes no blocks",
             "replica.state.ReplicaState",
             "segments.writeReplayedBlocks(loaded.takeSealedBlocks());",

@@ -36,22 +36,23 @@ public final class CapacityTracker {
   private static final double MAX_LAG_RATIO = 1.0 / 16;
 
   /** What a set of replicas needs. */
-  private record Usage(long heapBytes, long snapshotBytes, long maxSnapshotBytes) {
+  private record Usage(long heapBytes, long fileBytes, long maxSnapshotBytes) {
     static final Usage ZERO = new Usage(0, 0, 0);
 
     static Usage of(ReplicaSize size) {
-      return new Usage(size.heapBytes(), size.snapshotBytes(), size.snapshotBytes());
+      return new Usage(
+          size.heapBytes(), size.snapshotBytes() + size.topicBytes(), size.snapshotBytes());
     }
 
     Usage add(Usage other) {
       return new Usage(
           heapBytes + other.heapBytes,
-          snapshotBytes + other.snapshotBytes,
+          fileBytes + other.fileBytes,
           Math.max(maxSnapshotBytes, other.maxSnapshotBytes));
     }
 
     long getDiskBytes() {
-      return snapshotBytes + MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes;
+      return fileBytes + MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes;
     }
   }
 

@@ -15,5 +15,5 @@ public record NodeCapacity(
   public static final NodeCapacity UNKNOWN = new NodeCapacity(0, 0, 0, List.of());
 
   /** The estimated size of a replica in the heap, and as a snapshot. */
-  public record ReplicaSize(int shard, long heapBytes, long snapshotBytes) {}
+  public record ReplicaSize(int shard, long heapBytes, long snapshotBytes, long topicBytes) {}
 }

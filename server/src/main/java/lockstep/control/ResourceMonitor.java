@@ -71,7 +71,12 @@ public final class ResourceMonitor {
     for (ShardHost host : loops.getHosts()) {
       ShardUsage usage = host.getUsage();
       if (usage.stateHeapBytes() > 0) {
-        sizes.add(new ReplicaSize(host.getShard(), usage.stateHeapBytes(), usage.stateBytes()));
+        sizes.add(
+            new ReplicaSize(
+                host.getShard(),
+                usage.stateHeapBytes(),
+                usage.stateBytes(),
+                usage.segments().retained().fileBytes()));
       }
     }
     return new NodeCapacity(

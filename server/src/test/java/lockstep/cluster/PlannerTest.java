@@ -161,7 +161,7 @@ class PlannerTest {
                       route.membership().getVoters().stream()
                           .anyMatch(voter -> voter.nodeId() == node.nodeId()))
               .map(Route::shard)
-              .map(shard -> new ReplicaSize(shard, shardBytes.get(shard), shardBytes.get(shard)))
+              .map(shard -> new ReplicaSize(shard, shardBytes.get(shard), shardBytes.get(shard), 0))
               .toList();
       capacities.put(
           node.nodeId(),

@@ -42,6 +42,8 @@ final class SubscriptionReader implements FeedReader.Listener {
   /** A feed that was deleted or lagged at its last check. No take starts before the next check. */
   private @Nullable FeedReader endedFeed;
 
+  private boolean isDeleted;
+
   private long lastUseTime;
   private boolean isUpdateScheduled;
   private boolean isRetryScheduled;
@@ -143,11 +145,13 @@ final class SubscriptionReader implements FeedReader.Listener {
 
     @Override
     public void handleDrained() {
+      isDeleted = true;
       endTakes(TakeHandler::handleDrained);
     }
 
     @Override
     public void handleFailure(RequestFailure failure) {
+      isDeleted = false;
       endTakes(take -> take.handleFailure(failure));
     }
 
@@ -203,7 +207,7 @@ final class SubscriptionReader implements FeedReader.Listener {
       return;
     }
     feeds.forEach(FeedReader::cancelNoticeWait);
-    if (endedFeed == null && feeds.stream().allMatch(FeedReader::isIdle)) {
+    if ((endedFeed == null || isDeleted) && feeds.stream().allMatch(FeedReader::isIdle)) {
       onUnused.accept(this);
     }
   }

@@ -66,7 +66,7 @@ public record DispatchSettings(
   public enum EventKey {
     /** The handle of the parcel. */
     CAPTURED,
-    /** A number that depends on what the transaction has read. */
+    /** The serial number of the parcel, which the transaction reads. */
     COMPUTED
   }
 }

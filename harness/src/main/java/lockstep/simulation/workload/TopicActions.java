@@ -78,8 +78,10 @@ final class TopicActions {
 
   /** Puts {@code value} alone, or in a transaction that writes the counter of its key. */
   void putValue(SimulatedTopic topic, long value) {
-    int key = scheduler.getRandom().nextInt(KEY_COUNT);
-    boolean isPlain = scheduler.drawBoolean(0.6);
+    putValue(topic, value, scheduler.getRandom().nextInt(KEY_COUNT), scheduler.drawBoolean(0.5));
+  }
+
+  private void putValue(SimulatedTopic topic, long value, int key, boolean isPlain) {
     TopicHistory.Put put =
         new TopicHistory.Put(
             value, key, isPlain ? context.clientId : -1, scheduler.takeTimestamp());
@@ -108,6 +110,10 @@ final class TopicActions {
           }
           if (isSuccess(result)) {
             put.commitTime = scheduler.takeTimestamp();
+            if (!isPlain && !context.isFinishing && scheduler.drawBoolean(0.5)) {
+              // It races with the decision of the transaction.
+              putValue(topic, -value, key, /* isPlain= */ true);
+            }
           } else {
             put.isNotApplied = result != null && !(result instanceof Result.OutcomeLost);
           }

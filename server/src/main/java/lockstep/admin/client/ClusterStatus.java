@@ -215,7 +215,10 @@ public record ClusterStatus(
       if (statistics != null) {
         sizes.add(
             new ReplicaSize(
-                replica.shard(), statistics.estimateHeapBytes(), statistics.stateBytes()));
+                replica.shard(),
+                statistics.estimateHeapBytes(),
+                statistics.stateBytes(),
+                statistics.topics().fileBytes()));
       }
     }
     return new NodeCapacity(

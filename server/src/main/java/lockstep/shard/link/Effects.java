@@ -19,4 +19,16 @@ public record Effects(List<ObjectWrite> writes, List<DeliveryId> acknowledgement
   public boolean isEmpty() {
     return writes.isEmpty() && acknowledgements.isEmpty() && puts.isEmpty();
   }
+
+  /**
+   * Returns whether a put is on a channel. One on a topic delays neither other puts nor a result.
+   */
+  public boolean hasChannelPuts() {
+    for (int index = 0; index < puts.size(); index++) {
+      if (!puts.get(index).channel().isTopicName()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

@@ -114,7 +114,7 @@ public final class Coordinator {
     Result result = execution.createResult(objects);
 
     List<Execution.Part> parts = execution.parts();
-    boolean isHeldHere = !localEffects.puts().isEmpty() && applier.hasHeldPuts(shard, attemptId);
+    boolean isHeldHere = localEffects.hasChannelPuts() && applier.hasHeldPuts(shard, attemptId);
     boolean isWithheld = isHeldHere || hasRemotePuts(parts);
     List<LinkPosition> putPositions = isWithheld ? new ArrayList<>(1) : List.of();
     if (isHeldHere) {
@@ -134,7 +134,7 @@ public final class Coordinator {
       } else {
         links.sendCommit(participant, attemptId, part.effects(), position);
       }
-      if (part.hasPuts()) {
+      if (part.hasChannelPuts()) {
         putPositions.add(new LinkPosition(participant, links.getLink(participant).getSentCount()));
       }
     }
@@ -148,7 +148,7 @@ public final class Coordinator {
 
   private static boolean hasRemotePuts(List<Execution.Part> parts) {
     for (int index = 0; index < parts.size(); index++) {
-      if (parts.get(index).hasPuts()) {
+      if (parts.get(index).hasChannelPuts()) {
         return true;
       }
     }

@@ -9,6 +9,7 @@ import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Effects;
 import lockstep.shard.object.ObjectTable;
+import org.jspecify.annotations.Nullable;
 
 /** Installs the effects of committed transactions on this shard. */
 public final class EffectApplier {
@@ -29,7 +30,8 @@ public final class EffectApplier {
   void applyClaimed(Effects effects, Claim claim, long position) {
 
     applyWrites(effects);
-    if (!effects.puts().isEmpty()) {
+    appendTopicPuts(effects, claim);
+    if (effects.hasChannelPuts()) {
       List<Reservation> unused = new ArrayList<>(claim.reservations);
       groupPuts(effects)
           .forEach(
@@ -49,7 +51,8 @@ public final class EffectApplier {
 
   /** Installs {@code effects} of an attempt that {@code shard}, this one, has executed. */
   void applyExecuted(Effects effects, int shard, long attemptId, long position) {
-    if (effects.puts().isEmpty()) {
+    appendTopicPuts(effects, null);
+    if (!effects.hasChannelPuts()) {
       applyWrites(effects);
       return;
     }
@@ -61,6 +64,26 @@ public final class EffectApplier {
                     shard, attemptId, position, channels.forceReservation(channel), values)));
     applyWrites(effects);
     valuesByChannel.keySet().forEach(heldPuts::appendPuts);
+  }
+
+  /**
+   * Only the order within a key matters, and the holder of its put key decides in that order.
+   *
+   * @param claim null on the coordinator
+   */
+  private void appendTopicPuts(Effects effects, @Nullable Claim claim) {
+    for (int index = 0; index < effects.puts().size(); index++) {
+      Effects.Put put = effects.puts().get(index);
+      if (put.channel().isTopicName()) {
+        Reservation reservation =
+            claim == null
+                ? channels.forceReservation(put.channel())
+                : claim.findOpenReservation(put.channel());
+        if (reservation != null) {
+          channels.putValue(reservation, put.value());
+        }
+      }
+    }
   }
 
   boolean hasHeldPuts(int coordinator, long attemptId) {
@@ -80,7 +103,11 @@ public final class EffectApplier {
   private static Map<ObjectName, List<byte[]>> groupPuts(Effects effects) {
     Map<ObjectName, List<byte[]>> valuesByChannel = new LinkedHashMap<>();
     for (Effects.Put put : effects.puts()) {
-      valuesByChannel.computeIfAbsent(put.channel(), unused -> new ArrayList<>(1)).add(put.value());
+      if (!put.channel().isTopicName()) {
+        valuesByChannel
+            .computeIfAbsent(put.channel(), unused -> new ArrayList<>(1))
+            .add(put.value());
+      }
     }
     return valuesByChannel;
   }

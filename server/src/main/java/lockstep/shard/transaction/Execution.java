@@ -25,13 +25,13 @@ public record Execution(
     int resultOwner,
     @Nullable BundleId validatorBundle) {
   /** The encoded effects on participant {@code owner}, which followers usually copy unread. */
-  public record Part(int owner, boolean hasPuts, byte[] effects) {
+  public record Part(int owner, boolean hasChannelPuts, byte[] effects) {
     private static final Codec<Effects> EFFECTS_CODEC = Codec.of(Effects.class);
 
     /** Uses the empty {@code buffer}, and leaves it empty. */
     public static Part encode(int owner, Effects effects, WireWriter buffer) {
       EFFECTS_CODEC.write(buffer, effects);
-      Part part = new Part(owner, !effects.puts().isEmpty(), buffer.toByteArray());
+      Part part = new Part(owner, effects.hasChannelPuts(), buffer.toByteArray());
       buffer.clear();
       return part;
     }

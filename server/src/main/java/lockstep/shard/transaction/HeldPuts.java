@@ -80,6 +80,9 @@ public final class HeldPuts {
   void addClaim(Claim claim) {
     List<ObjectName> names = claim.footprint.putChannels();
     for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).isTopicName()) {
+        continue;
+      }
       ChannelOrder order = getOrder(names.get(index));
       order.claimCounts.merge(claim.getLowestPosition(), 1, Integer::sum);
     }
@@ -88,6 +91,9 @@ public final class HeldPuts {
   void removeClaim(Claim claim) {
     List<ObjectName> names = claim.footprint.putChannels();
     for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).isTopicName()) {
+        continue;
+      }
       ChannelOrder order = getOrder(names.get(index));
       order.claimCounts.computeIfPresent(
           claim.getLowestPosition(), (unused, count) -> count == 1 ? null : count - 1);

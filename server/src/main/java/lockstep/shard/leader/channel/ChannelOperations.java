@@ -1,6 +1,7 @@
 package lockstep.shard.leader.channel;
 
 import java.util.Iterator;
+import java.util.List;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
@@ -18,6 +19,7 @@ import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.topic.TopicLeader;
+import lockstep.shard.ordering.PutKey;
 import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Claim;
 import lockstep.shard.transaction.ClaimTable;
@@ -37,6 +39,7 @@ public final class ChannelOperations implements ChannelListener {
   private final ChannelChanges channelChanges;
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
+  private final TopicBarrier topicBarrier;
 
   public ChannelOperations(
       Term term,
@@ -49,6 +52,7 @@ public final class ChannelOperations implements ChannelListener {
       ProbeResponder probeResponder,
       TopicLeader topics) {
     this.topics = topics;
+    topicBarrier = new TopicBarrier(term, channelTable, claimTable, gateway, grantedKeys);
     this.term = term;
     this.channelTable = channelTable;
     this.claimTable = claimTable;
@@ -60,6 +64,22 @@ public final class ChannelOperations implements ChannelListener {
   }
 
   public void startOperation(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    List<PutKey> putKeys =
+        operation.channel().isTopicName() ? topicBarrier.listAwaitedKeys(operation) : List.of();
+    if (putKeys.isEmpty()) {
+      startAfterPuts(session, sequence, operation);
+    } else {
+      topicBarrier.awaitKeys(
+          session,
+          sequence,
+          operation,
+          putKeys.iterator(),
+          () -> startAfterPuts(session, sequence, operation));
+    }
+  }
+
+  private void startAfterPuts(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
     if (dependsOnAcknowledgements(operation)) {
       awaitDeliveries(session, sequence, operation, listClaimedDeliveries(operation.channel()));

@@ -1,0 +1,26 @@
+# Topics
+
+**Problem.** With one channel per subscriber, a stopped subscriber either blocked its producers or filled the heap of the cluster. The aims were a backlog on disk,
+a catch-up of 200,000 events/s, at most 25% more server CPU when each dispatch publishes an event, and no second implementation of deliveries.
+
+## Design
+
+| Question | Decision | Rejected, without building it |
+|---|---|---|
+| Where values live | Per partition, a tail of under 64 KiB in the replicated state, and then blocks in append-only segments. The state describes only segments, and sealing is deterministic, so all replicas have the same bytes | Whole immutable files: a tail of megabytes per partition, or tiny files. Keeping the WAL: one slow subscriber would pin every shard's log |
+| When blocks are written | After their entry commits, off the loop. Any valid block is then right, wherever it came from, so replay, transfer and repair are one idempotent append | Writing speculatively and overwriting after a truncation: a peer could not tell which blocks it may serve |
+| Snapshots and the WAL | A snapshot lists its segments, and is published after they are synced. WAL deletion is unchanged. Files are deleted only when the published snapshot omits them | |
+| Transfers | A fetched snapshot is published only after the missing blocks, newest first. They survive a failed attempt, so the next copies a difference. Raft and the promotion of learners are unchanged | Fetching files after the snapshot: two replacements in a row could lose the last copy |
+| Damage | The block is fetched from a peer; a scrub finds what no reader does | The quarantine: damage in different files of two servers would stop the shard |
+| Subscriptions | A cursor and an ordinary channel, the window. A current subscription shares the tail's arrays and logs nothing. For a lagging one the leader reads the file and logs the values, so applying the log never reads a file | Logging only offsets: each channel operation would have to resolve values lazily, and a new leader would start with empty windows |
+| A blocked key | It can fill the window, and then stalls that partition for that subscription | Skipping the key and rereading with a second cursor. It is the next step if users need it |
+| Seek and lag | Both delete the window's channel, which already revokes deliveries and tells takers. The client then asks why | |
+| Puts in transactions | The target is a name of topic, partition and key hash, so the put key of channels conflicts only on that | A new kind of key in footprints |
+| Handles as keys | Partitions are ranges of the shard hash, so with a multiple of the shard count a handle selects its own shard | |
+| One taker, many partitions | The client keeps as many plain takes as it has demand. With fewer than partitions it waits for notices, and it moves idle takes to partitions with values | Standing windows per partition: no shard sees all deliveries of a consumer, so one of size 1 would hoard. `alts!` over all partitions: one round trip per value |
+| The disk budget | Each node publishes its level and its most lagging subscription, as it does a shortage | |
+
+## What failed
+
+- The first transfer asked for one segment per round trip, and its source kept deleting. With blocks of a few values, 3 of 200 simulator seeds never finished a rebuild.
+  A request now has up to 64 ranges, and a source keeps deleted files while it sends, unless it lacks space.
