@@ -162,6 +162,18 @@ class RecoveredMoveTest {
     checkKey(fixture);
   }
 
+  /** The pool keeps nothing of a key once the home has acknowledged its return. */
+  @Test
+  void homeThatForgetsAnAcknowledgedReturnContinuesFromItsCopy() {
+    advanceTo(Stage.ADOPT_APPLIED);
+    StateMachine survivor = copyState(HOME);
+    moveKey(HOME);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    forceShard(HOME, survivor, 1);
+    expected = "a";
+    checkKey(fixture);
+  }
+
   @Test
   void forcedHomeServesNoKeyUntilEveryPoolHasReported() {
     StateMachine survivor = copyState(HOME);

@@ -297,12 +297,16 @@ final class ShardClient implements ClientSession.Transport {
 
   /** Returns whether the gateway reports an outage of this shard, though not of all. */
   boolean hasOutage() {
-    ServerConnection gateway = pool.getGateway();
-    List<Integer> shards = gateway == null ? List.of() : gateway.getStatus().unreachableShards();
+    List<Integer> shards = getUnreachableShards();
     return !shards.isEmpty()
         && shards.size() < pool.getShardCount()
         && shards.contains(index)
         && (session == null || !session.requests.isAttached());
+  }
+
+  private List<Integer> getUnreachableShards() {
+    ServerConnection gateway = pool.getGateway();
+    return gateway == null ? List.of() : gateway.getStatus().unreachableShards();
   }
 
   /** Reports that the leader has bound the session to the current connection. */
@@ -447,8 +451,16 @@ final class ShardClient implements ClientSession.Transport {
     String state =
         connection == null
             ? " has no reachable leader; check that a majority of nodes " + replicas + " is running"
-            : " is led by node " + leader + ", which is overloaded, cut off or waiting";
+            : " is led by node " + leader + ", which is overloaded, cut off or " + describeWait();
     return command.describeTimeout() + ": shard " + index + state;
+  }
+
+  /** A key can have moved or be granted to a shard that the command does not name. */
+  private String describeWait() {
+    List<Integer> shards = getUnreachableShards().stream().filter(shard -> shard != index).toList();
+    return shards.isEmpty()
+        ? "waiting"
+        : "waiting, possibly for one of shards " + shards + ", which have no reachable leader";
   }
 
   void failRequests(RequestFailure failure) {

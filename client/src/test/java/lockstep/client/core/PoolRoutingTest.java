@@ -100,6 +100,17 @@ class PoolRoutingTest {
   }
 
   @Test
+  void timeoutAtTheHomeNamesAPoolWithAnOutage() {
+    leader.send(new ServerMessage.GatewayStatus(true, ScriptedCluster.NODE_IDS, true, List.of(1)));
+    RecordingHandler handler = new RecordingHandler();
+    cluster.client.read(KEY, SECONDS.toNanos(1), handler);
+    cluster.advanceMillis(1500);
+    assertThat(handler.failure.toString())
+        .contains("shard 3 is led by node")
+        .contains("shards [1], which have no reachable leader");
+  }
+
+  @Test
   void watchedKeyIsReadAtItsHome() {
     sendHint(KEY, false, 1);
     cluster.client.watch(KEY, null, TIMEOUT_NANOS, new RecordingHandler());
