@@ -41,7 +41,7 @@ final class NodeThreads {
         Stream.generate(workers::createLoop)
             .limit(Math.max(MIN_SHARD_LOOP_COUNT, coreCount))
             .toList();
-    walExecutor = workers.createBlockingExecutor();
+    walExecutor = createBackgroundPool(namePrefix + "wal", failureHandler);
     backgroundPool = createBackgroundPool(namePrefix + "background", failureHandler);
   }
 
