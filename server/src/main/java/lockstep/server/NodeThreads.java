@@ -41,7 +41,7 @@ final class NodeThreads {
         Stream.generate(workers::createLoop)
             .limit(Math.max(MIN_SHARD_LOOP_COUNT, coreCount))
             .toList();
-    walExecutor = createBackgroundPool(namePrefix + "wal", failureHandler);
+    walExecutor = workers.createBlockingExecutor();
     backgroundPool = createBackgroundPool(namePrefix + "background", failureHandler);
   }
 
