@@ -45,6 +45,9 @@ It stays for the rate, and because a slow function now delays one shard.
 Four later changes were **not measured by themselves**, and not at the calm rate: the deadline of 0.7 ms beside the target of 0.4 ms, cycles that do not wait for a sync,
 mailboxes that pass their buffers on, and loops that tick together. A deadline that also waited for syncs had raised simulated latency on slow disks by 23%.
 
+An idle cluster of three servers on three shared cores, 40 s after its start and still compiling, used 122 ms of CPU time per second in the pool's threads,
+against 104 in the loops of 0.3.0. Before the loops ticked together the figures were 108 and 70. A warm idle cluster was not measured.
+
 ### JVM options
 
 With those four changes, and the cheaper shards of that time. The highest rate with the shipped options is missing, because its run had the failed `O_DIRECT` trial.
