@@ -24,3 +24,22 @@ a catch-up of 200,000 events/s, at most 25% more server CPU when each dispatch p
 
 - The first transfer asked for one segment per round trip, and its source kept deleting. With blocks of a few values, 3 of 200 simulator seeds never finished a rebuild.
   A request now has up to 64 ranges, and a source keeps deleted files while it sends, unless it lacks space.
+- The first `--publish computed` derived its key from the version of a busy driver. It held about 2,300 of 8,000 tasks/s, probably because each further run found another key.
+  That is not fixed; the option now reads a stable field of the parcel.
+
+## Replies do not wait for puts
+
+A transaction that puts on a channel holds its result until the put is appended, which costs a message, a command and a commit, and six map updates on each replica.
+A topic needs order only within a key, which the put key already gives. So its decision appends at once, and the rare operations that could see the difference wait for
+the claims instead. The gain of this change by itself was not measured.
+
+## Measurements
+
+Single runs on three servers of 2 cores, on a machine that other jobs kept overloaded. The dispatch runs had 40 s of warm-up, which is too little for stable CPU figures.
+
+| Run | Result |
+|---|---|
+| `bench topic --subscriptions 0 --stopped 2 --in-flight 8192` | 230,769 puts/s at 16 µs of server CPU. Two subscriptions then each read 5.3 million events at 318,000 and 389,000/s |
+| `bench dispatch --rate 8000 --scale 0.02 --clients 32` | 297 µs of server CPU per task |
+| The same with `--publish captured` | 336 µs |
+| The same with `--publish computed` | 624 µs, and it reached only 5,982/s. Such a key costs a second run and usually another shard |
