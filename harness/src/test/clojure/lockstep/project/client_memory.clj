@@ -64,6 +64,24 @@
                                   {:prefetch 4800}))
     (println "consumed in order:" (= (range 1200) @indexes))))
 
+(defn- overload-batches
+  "Each backlog is larger than the heap: the first when it is encoded, the others when decoded."
+  [client]
+  (let [nested-value (mapv (fn [index] {:ids [index]}) (range 10000))]
+    (doseq [[name value value-count auto-ack?] [["large batches" large-value 1200 false]
+                                                ["nested batches" nested-value 100 false]
+                                                ["auto-ack batches" nested-value 100 true]]]
+      (let [channel (cond-> (lsa/chan client name value-count) auto-ack? lsa/auto-ack)
+            finish-value (fn [taken] (when-not auto-ack? (lsa/ack! channel taken)) (first taken))]
+        (dotimes [index value-count] (a/>!! channel [index value]))
+        (a/close! channel)
+        (println name "in order:"
+                 (= (range value-count)
+                    (loop [indexes []]
+                      (if-let [batch (lsa/take-batch! channel 4096)]
+                        (recur (into indexes (map finish-value) batch))
+                        indexes))))))))
+
 (defn- overload-bundles [client]
   (let [size (ls/atom client "size" 0)]
     (dotimes [index 200]
@@ -102,7 +120,8 @@
           [(.puts budget) (.requests budget) (.deliveries budget) (.watches budget)])))
 
 (doseq [overload [overload-puts overload-takes overload-deliveries overload-decoded-values
-                  overload-consumer overload-bundles overload-watches overload-watched-values]]
+                  overload-consumer overload-batches overload-bundles overload-watches
+                  overload-watched-values]]
   (with-open [^Closeable client (ls/connect servers)]
     (overload client))
   (let [deadline (+ (System/nanoTime) (* 30 1000000000))]

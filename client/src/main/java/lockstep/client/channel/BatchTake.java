@@ -7,7 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import lockstep.client.session.Cancellable;
+import lockstep.client.session.ClientMemoryBudget;
+import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Operation;
 
 /**
  * Takes of one channel that wait together until the first of them ends. The others are then
@@ -18,7 +22,14 @@ final class BatchTake {
   private final List<CompletableFuture<TakeOutcome>> outcomes = new ArrayList<>();
   private final List<Cancellable> takes = new ArrayList<>();
 
-  private BatchTake() {}
+  private final ClientMemoryBudget.Share memory;
+
+  /** Charged to {@link #memory} for the values that have arrived, until they are returned. */
+  private final AtomicLong arrivedBytes = new AtomicLong();
+
+  private BatchTake(ClientMemoryBudget.Share memory) {
+    this.memory = memory;
+  }
 
   /**
    * Returns the outcomes of {@code takeCount} takes, in order. The timeout or an interrupt cancels
@@ -29,7 +40,7 @@ final class BatchTake {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    BatchTake batch = new BatchTake();
+    BatchTake batch = new BatchTake(channel.getDeliveryBudget());
     for (int count = 0; count < takeCount; count++) {
       batch.startTake(channel);
     }
@@ -55,7 +66,13 @@ final class BatchTake {
   private void startTake(RemoteChannel<?> channel) {
     CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
     outcomes.add(outcome);
-    takes.add(channel.startTake(outcome::complete));
+    takes.add(
+        channel.startTake(
+            ended -> {
+              memory.addUsage(ended.countPayloadBytes());
+              arrivedBytes.addAndGet(ended.countPayloadBytes());
+              outcome.complete(ended);
+            }));
   }
 
   private List<TakeOutcome> cancelTakes() {
@@ -64,6 +81,39 @@ final class BatchTake {
         takes.get(index).cancel();
       }
     }
-    return outcomes.stream().map(CompletableFuture::join).toList();
+    List<TakeOutcome> ended = outcomes.stream().map(CompletableFuture::join).toList();
+    memory.addUsage(-arrivedBytes.get());
+    return ended;
+  }
+
+  /**
+   * Decodes the values of {@code outcomes} until they fill the budget, and gives the others back. A
+   * value can be 50 times as large once it is decoded.
+   */
+  static <T> List<Delivery<T>> decodeValues(RemoteChannel<T> channel, List<TakeOutcome> outcomes) {
+    ClientMemoryBudget.Share memory = channel.getDeliveryBudget();
+    List<Delivery<T>> deliveries = new ArrayList<>();
+    long unleasedBytes = 0;
+    boolean isFull = false;
+    for (TakeOutcome outcome : outcomes) {
+      if (!(outcome instanceof TakeOutcome.Taken taken)) {
+        continue;
+      }
+      DeliveryId id = taken.delivered().id();
+      Delivery<T> delivery = isFull ? null : channel.decodeOrSkip(taken);
+      if (delivery != null) {
+        deliveries.add(delivery);
+        if (channel.isAutoAck() || id.isPromised()) {
+          // No lease is charged for such a value.
+          memory.addUsage(delivery.heapBytes);
+          unleasedBytes += delivery.heapBytes;
+        }
+        isFull = memory.isFull();
+      } else if (isFull && !id.isPromised()) {
+        channel.submitUnanswered(new Operation.Nack(id, /* isFailure= */ false));
+      }
+    }
+    memory.addUsage(-unleasedBytes);
+    return deliveries;
   }
 }

@@ -73,7 +73,7 @@ public final class Deliveries {
                     decoded.heapBytes(),
                     // A consumer retains the bytes anyway.
                     isHandled ? decoded.encoding() : null);
-    return new Delivery<>(channel, lease, Handles.castValue(value));
+    return new Delivery<>(channel, lease, Handles.castValue(value), decoded.heapBytes());
   }
 
   /** Returns whether each decoding of {@code encoded} gives this very {@code value}. */

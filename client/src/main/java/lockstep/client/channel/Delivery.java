@@ -20,7 +20,11 @@ public final class Delivery<T> implements DeliveryHandle<T> {
 
   private final T value;
 
-  Delivery(RemoteChannel<T> channel, DeliveryLease lease, T value) {
+  /** The estimated memory of {@link #value}, or 0 unless this object was made by its take. */
+  final long heapBytes;
+
+  Delivery(RemoteChannel<T> channel, DeliveryLease lease, T value, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.channel = channel;
     this.lease = lease;
 

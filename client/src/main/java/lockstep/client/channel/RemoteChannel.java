@@ -2,7 +2,6 @@ package lockstep.client.channel;
 
 import clojure.lang.IFn;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +62,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private final ObjectName name;
   private final TakeMode takeMode;
   volatile boolean isPromise;
+
+  /** The mean decoded size in the last batch. The next asks only for as many such values as fit. */
+  private volatile int batchValueBytes;
 
   RemoteChannel(Channels channels, ObjectName name, ChannelWriter writer, TakeMode takeMode) {
     this.channels = channels;
@@ -287,7 +289,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /**
    * Waits for one value as {@link #take(Duration)} does, and returns it with those that are ready
    * behind it. That takes one or two round trips. A value that cannot be decoded is given back, and
-   * its error goes to the uncaught exception handler.
+   * its error goes to the uncaught exception handler. A batch ends where the budget for taken values
+   * is full.
    *
    * @param maxCount from 1 to {@link #MAX_BATCH_SIZE}
    * @return no delivery after {@code timeout}, and null once the channel is closed and has none
@@ -301,17 +304,17 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
     long startNanos = System.nanoTime();
     while (true) {
+      long freeCount = getDeliveryBudget().countFreeItems(batchValueBytes);
       List<TakeOutcome> outcomes =
           BatchTake.awaitOutcomes(
-              this, maxCount, timeout.minusNanos(System.nanoTime() - startNanos));
-      List<Delivery<T>> deliveries = new ArrayList<>();
-      for (TakeOutcome outcome : outcomes) {
-        Delivery<T> delivery =
-            outcome instanceof TakeOutcome.Taken taken ? decodeOrSkip(taken) : null;
-        if (delivery != null) {
-          deliveries.add(delivery);
-        }
-      }
+              this,
+              (int) Math.max(1, Math.min(maxCount, freeCount)),
+              timeout.minusNanos(System.nanoTime() - startNanos));
+      List<Delivery<T>> deliveries = BatchTake.decodeValues(this, outcomes);
+      deliveries.stream()
+          .mapToLong(delivery -> delivery.heapBytes)
+          .average()
+          .ifPresent(meanBytes -> batchValueBytes = (int) meanBytes);
       TakeOutcome first = outcomes.get(0);
       if (!deliveries.isEmpty() || first instanceof TakeOutcome.Empty) {
         return deliveries;
@@ -460,7 +463,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
     }
     return value instanceof Delivery<?> delivery
         ? delivery
-        : new Delivery<>(this, lease, Handles.castValue(value));
+        : new Delivery<>(this, lease, Handles.castValue(value), /* heapBytes= */ 0);
   }
 
   /**

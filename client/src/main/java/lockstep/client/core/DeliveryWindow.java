@@ -51,7 +51,6 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
 
   private long budgetDeadline = ClientScheduler.NEVER;
   private int lastValueBytes;
-  private boolean isPromise;
   private boolean isGivingBack;
   private boolean isRetryScheduled;
   private boolean isClosing;
@@ -185,7 +184,6 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
 
     @Override
     public void handleResult(Result result) {
-      isPromise |= result instanceof Result.ChannelOpened;
       boolean isLast = finishRequest();
       if (isLast && submittedSize > 0 && result instanceof Result.Failed failed) {
         stopDemand(
@@ -275,14 +273,11 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
     }
   }
 
-  /** The shard does not resend a promised value, which may have used a unit. */
-  void handleReattached() {
-    if (isPromise || pendingRequest != null) {
-      resubmitSize();
-    }
-  }
-
-  private void resubmitSize() {
+  /**
+   * Follows each reattachment too. The shard resends no promised value, which may have used a unit,
+   * and no notice of a deletion that a {@link Operation.CancelDemand} has followed.
+   */
+  void resubmitSize() {
     if (takers != null && submittedSize > 0) {
       submitOperation(takers, submittedSize);
     }

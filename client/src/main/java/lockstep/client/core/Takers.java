@@ -252,7 +252,7 @@ final class Takers {
     advanceEpoch(epochNumber);
     reattachCount++;
     List.copyOf(queues.values()).forEach(TakeQueue::renewPromiseDemand);
-    forEachWindow(DeliveryWindow::handleReattached);
+    forEachWindow(DeliveryWindow::resubmitSize);
   }
 
   void handleSessionEnded() {

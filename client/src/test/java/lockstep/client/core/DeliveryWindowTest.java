@@ -81,6 +81,17 @@ class DeliveryWindowTest {
     assertThat(handler.events).containsExactly("drained");
   }
 
+  /** The shard forgets a deletion when the takes' demand is cancelled, so it resends no notice. */
+  @Test
+  void findsADeletionWhoseNoticeWasLostWithTheLeader() {
+    ScriptedCluster.Server follower = cluster.servers.get(1);
+    follower.announceLeadership(2);
+    follower.acceptAttach();
+    assertThat(follower.drainOperations()).containsExactly(createSetWindow(1, 3));
+    follower.reply(2, new Result.Failed(FailureKind.NOT_FOUND, "absent"));
+    assertThat(handler.events).containsExactly("drained");
+  }
+
   @Test
   void absentChannelIsDrained() {
     window.setSize(4);
