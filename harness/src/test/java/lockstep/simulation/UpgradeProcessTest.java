@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,7 @@ import lockstep.handle.RefHandle;
 import lockstep.local.JavaExecutable;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
+import lockstep.recovery.ClusterMove;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,10 +145,12 @@ class UpgradeProcessTest {
   }
 
   @Test
-  void oldReleaseOnEmptyDiskIsRefusedAfterFinalization() throws Exception {
+  void oldReleaseIsRefusedAfterFinalization() throws Exception {
     upgradeAllServers();
     finalizeUpgrade();
     cluster.kill(2);
+    assertThatThrownBy(() -> ClusterMove.adoptDirectory(cluster.getDataDirectory(2), Map.of()))
+        .hasMessageContaining("has raised the data directory to version " + NextRelease.VERSION);
     Files.move(cluster.getDataDirectory(2), directory.resolve("lost"));
     upgradedNodeIds.remove(2);
     cluster.restart(2);
@@ -158,6 +162,8 @@ class UpgradeProcessTest {
     cluster.restart(2);
     assertThat(cluster.awaitHealthy().nodeStatuses().get(2).release().promisedVersion())
         .isEqualTo(NextRelease.VERSION);
+    assertThatThrownBy(cluster::addServer)
+        .hasMessageContaining("the cluster has version " + NextRelease.VERSION);
   }
 
   private static long incrementUntilStopped(

@@ -13,7 +13,9 @@ import lockstep.replica.wal.WalReplay;
 import lockstep.storage.DirectoryAdoption;
 import lockstep.storage.FileDisk;
 import lockstep.storage.InactiveStorage;
+import lockstep.storage.VersionPromise;
 import lockstep.transport.Address;
+import lockstep.wire.FormatVersion;
 
 /** Prepares the copied data directories of a stopped cluster for their servers. */
 public final class ClusterMove {
@@ -29,6 +31,8 @@ public final class ClusterMove {
       throw new IOException(directory + " is not a directory: name a server's data directory");
     }
     try (FileDisk disk = FileDisk.open(directory)) {
+      // Throws if the directory needs a later release.
+      var unused = new VersionPromise(disk, FormatVersion.SUPPORTED.newest());
       DirectoryAdoption adoption = DirectoryAdoption.prepare(disk);
       ClusterDescriptor descriptor =
           changeAddresses(ClusterDescriptor.decodeStored(adoption.getDescriptor()), addresses);

@@ -9,6 +9,7 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.transport.Address;
+import lockstep.wire.VersionRange;
 
 /** Changes the set of a cluster's nodes. Every method can be repeated after an interruption. */
 public final class NodeAdmin {
@@ -33,6 +34,13 @@ public final class NodeAdmin {
         && server.descriptor().clusterId() != status.descriptor().clusterId()) {
       throw new IOException(
           address + " belongs to another cluster: start it with an empty data directory");
+    }
+    int clusterVersion = status.descriptor().version();
+    if (!server.release().versions().overlaps(new VersionRange(clusterVersion, clusterVersion))) {
+      throw new IOException(
+          "the cluster has version %d, and %s runs release %s, which supports version %s: start it with the release of the other servers"
+              .formatted(
+                  clusterVersion, address, server.release().name(), server.release().versions()));
     }
     NodeDescriptor known = status.descriptor().findNode(nodeId);
     NodeStatus running = status.nodeStatuses().get(nodeId);
