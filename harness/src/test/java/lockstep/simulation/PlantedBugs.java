@@ -375,6 +375,16 @@ final class PlantedBugs {
             "channel.turnCount = image.turnCount();",
             ""),
         new PlantedBug(
+            "a snapshot omits the window of a delivery",
+            "shard.channel.ChannelSnapshots",
+            "held.windowId = image.windowId();",
+            ""),
+        new PlantedBug(
+            "a window outlives its taker",
+            "shard.channel.Subscription",
+            "List.copyOf(windows.values()).forEach(window -> window.setWindowSize(0));",
+            ""),
+        new PlantedBug(
             "a deletion does not end the parked puts",
             "shard.channel.ChannelRequests",
             "ChannelMatcher.completeAll(channel.parkedWrites, createNotFound(channel.name));",

@@ -164,7 +164,8 @@ class ForwardedClientTest implements ForwardedClients.Host {
   public boolean dispatch(ClientEndpoint sender, ClientMessage.ShardMessage message) {
     String label = message.getClass().getSimpleName();
     if (message instanceof ClientMessage.Request request) {
-      assertThat(((Operation.Put) request.operation()).value()).containsExactly((byte) request.sequence());
+      assertThat(((Operation.Put) request.operation()).value())
+          .containsExactly((byte) request.sequence());
       label = Long.toString(request.sequence());
     }
     dispatchedMessages.add(message.shard() + ":" + label);

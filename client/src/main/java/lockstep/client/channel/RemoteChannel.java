@@ -289,8 +289,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /**
    * Waits for one value as {@link #take(Duration)} does, and returns it with those that are ready
    * behind it. That takes one or two round trips. A value that cannot be decoded is given back, and
-   * its error goes to the uncaught exception handler. A batch ends where the budget for taken values
-   * is full.
+   * its error goes to the uncaught exception handler. A batch ends where the budget for taken
+   * values is full.
    *
    * @param maxCount from 1 to {@link #MAX_BATCH_SIZE}
    * @return no delivery after {@code timeout}, and null once the channel is closed and has none
