@@ -211,6 +211,7 @@
       #":earliest, :latest or an instant" (lsa/subscribe topic "other" {:from :first})
       #"expected a topic" (lsa/subscribe subscription "other")
       #"no subscription" (lsa/seek! (lsa/chan *client* (create-name) 1) :latest)
+      #"accepts no dead letters" (lsa/consume subscription identity {:dead-letter subscription})
       #"lsa/subscribe" (lsa/consume topic identity)
       #"cannot have :delay-ms" (lsa/put! topic 1 {:delay-ms 5})
       #"cannot have :delay-ms" (ls/dosync (lsa/put! topic 1 {:delay-ms 5}))

@@ -181,6 +181,29 @@ class TopicFilesTest {
   }
 
   @Test
+  void aBackupWaitsForTheRepairOfTruncatedFiles() throws Exception {
+    Path backup = directory.resolve("repaired.backup");
+    try (LocalCluster cluster = LocalCluster.start(createOptions("damaged"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      putEvents(openTopic(client), 0, 3000);
+      cluster.awaitHealthy();
+      // Of two shards with different leaders, at least one has its leader among these nodes.
+      for (int nodeId = 0; nodeId < 2; nodeId++) {
+        for (Path segment : listSegments(cluster, nodeId)) {
+          Files.write(segment, new byte[0]);
+        }
+      }
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", backup)
+          .requireOutput();
+    }
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions("restored").setBackup(BackupFile.verify(backup)));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      assertEvents(openTopic(client).subscribe("reader"), 3000);
+    }
+  }
+
+  @Test
   void theBudgetRefusesOnlyTopicPutsAndNamesTheSubscriptionThatLags() throws Exception {
     LocalClusterOptions options =
         createOptions("limited").setProperty("max-topic-size", "4MiB").enableHttp();

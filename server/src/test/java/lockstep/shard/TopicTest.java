@@ -106,6 +106,21 @@ class TopicTest {
   }
 
   @Test
+  void statisticsWaitUntilASeekHasFoundItsInstant() {
+    createTopic(TopicSettings.DEFAULT_RETENTION_MILLIS, TopicSettings.UNLIMITED_BYTES);
+    putValues(20, null);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    long startMillis = files.currentTimeMillis();
+    putValues(100, null);
+    seek(new TopicRequest.Seek(startMillis));
+
+    long request = client.send(new Operation.GetStatistics(feed));
+    settle();
+    assertThat(((Result.Statistics) client.results.get(request)).statistics().bufferedCount())
+        .isEqualTo(100);
+  }
+
+  @Test
   void aValueStaysUntilItIsBothAcknowledgedAndOld() {
     createTopic(3000, TopicSettings.UNLIMITED_BYTES);
     putValues(200, null);

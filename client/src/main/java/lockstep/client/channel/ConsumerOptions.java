@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.protocol.Limits;
 import lockstep.protocol.Operation;
+import lockstep.protocol.TopicName;
 import lockstep.time.Backoff;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,8 @@ public record ConsumerOptions(
     if (channel.writer.transducer != null) {
       throw new IllegalArgumentException(
           "the handle to dead-letter " + channel + " has a transducer; pass a plain handle");
+    } else if (TopicName.isSubscription(channel.getName())) {
+      throw new IllegalArgumentException(channel + " accepts no dead letters; pass a channel");
     }
     return withDeadLetterHandler(new DeadLetterChannel(channel));
   }

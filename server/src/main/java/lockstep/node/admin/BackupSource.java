@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class BackupSource {
   private static final int CHUNK_BYTES = 256 << 10;
 
+  private static final Duration READ_RETRY_DELAY = Duration.ofMillis(50);
+
+  /** A repair has time to ask several replicas that lack the block. */
+  private static final int MAX_READ_RETRIES = 400;
+
   /** A capture keeps overwritten values in memory, so a stalled backup must not keep it. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -96,27 +101,51 @@ final class BackupSource {
     readCount++;
     // The JVM also frees a soft reference that has not been read for long.
     snapshots.values().removeIf(reference -> reference.get() == null);
-    return RecoverySession.runInBackground(
-        node,
-        () -> {
-          StateMachine.Snapshot snapshot = takeCapture(snapshots, shard);
-          ReplicaSegments.Pin pin = pins.get(shard);
-          InputStream stream =
-              snapshot != null && pin != null
-                  ? SegmentStreams.openBackupStream(snapshot, pin.reader())
-                  : takeCapture(streams, shard);
-          if (stream == null) {
-            throw new IOException(
-                "the capture of shard " + shard + " has expired, or the server needed its memory");
-          }
-          byte[] data = stream.readNBytes(CHUNK_BYTES);
-          if (data.length > 0) {
-            streams.put(shard, new SoftReference<>(stream));
-          } else {
-            releasePin(pins.remove(shard));
-          }
-          return new AdminReply.Chunk(data);
-        });
+    return readChunk(shard, MAX_READ_RETRIES);
+  }
+
+  /** Repeats the read while the replica repairs a damaged block of a topic. */
+  private CompletableFuture<AdminReply> readChunk(int shard, int retryCount) {
+    return RecoverySession.runInBackground(node, () -> readNextChunk(shard))
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (retryCount == 0
+                  || !(failure.getCause() instanceof SegmentStreams.MissingBlockException)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              CompletableFuture<Integer> delay = new CompletableFuture<>();
+              node.getEnvironment()
+                  .controlLoop()
+                  .schedule(READ_RETRY_DELAY.toNanos(), () -> delay.complete(retryCount - 1));
+              return delay.thenCompose(remainingCount -> readChunk(shard, remainingCount));
+            },
+            node.getEnvironment().controlLoop());
+  }
+
+  private AdminReply readNextChunk(int shard) throws IOException {
+    StateMachine.Snapshot snapshot = takeCapture(snapshots, shard);
+    ReplicaSegments.Pin pin = pins.get(shard);
+    InputStream stream =
+        snapshot != null && pin != null
+            ? SegmentStreams.openBackupStream(snapshot, pin.reader())
+            : takeCapture(streams, shard);
+    if (stream == null) {
+      throw new IOException(
+          "the capture of shard " + shard + " has expired, or the server needed its memory");
+    }
+    byte[] data;
+    try {
+      data = SegmentStreams.readChunk(stream, CHUNK_BYTES);
+    } catch (SegmentStreams.MissingBlockException missing) {
+      streams.put(shard, new SoftReference<>(stream));
+      throw missing;
+    }
+    if (data.length > 0) {
+      streams.put(shard, new SoftReference<>(stream));
+    } else {
+      releasePin(pins.remove(shard));
+    }
+    return new AdminReply.Chunk(data);
   }
 
   private static void releasePin(ReplicaSegments.@Nullable Pin pin) {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the damaged blocks of a replica, and fetches them again from the other replicas in turn. It
- * reads every file after a start and then periodically, because a backlog may not be read for days.
+ * reads every file after a start, after any damage and periodically, because a backlog may not be read for days.
  */
 final class SegmentRepair {
   private static final long SCRUB_INTERVAL_NANOS = Duration.ofHours(6).toNanos();
@@ -76,6 +76,7 @@ final class SegmentRepair {
         && damagedRanges.add(
             new Feed.Range(range.segmentId(), range.position(), range.position() + 1))) {
       LOGGER.warn("shard {}: {}; fetching it from another replica", shard, damage.getMessage());
+      nextScrubNanos = context.nanoTime();
     }
   }
 
@@ -86,9 +87,7 @@ final class SegmentRepair {
   }
 
   void handleTick() {
-    if (!isRepairing && !damagedRanges.isEmpty()) {
-      startRepair(damagedRanges.iterator().next());
-    }
+    startNextRepair();
     if (!isScrubbing && files.getStoredBytes() > 0 && context.nanoTime() - nextScrubNanos >= 0) {
       isScrubbing = true;
       long segmentId = scrubSegmentId;
@@ -121,8 +120,12 @@ final class SegmentRepair {
     nextScrubNanos = context.nanoTime() + (rest.isEmpty() ? SCRUB_INTERVAL_NANOS : pauseNanos);
   }
 
-  private void startRepair(Feed.Range damaged) {
+  private void startNextRepair() {
+    if (isRepairing || damagedRanges.isEmpty()) {
+      return;
+    }
     isRepairing = true;
+    Feed.Range damaged = damagedRanges.iterator().next();
     context.runInBackground(
         () -> files.getLength(damaged.segmentId()),
         (Integer length) -> {
@@ -166,12 +169,32 @@ final class SegmentRepair {
   }
 
   private void finishRepair(Feed.Range damaged, boolean isRepaired) {
-    isRepairing = false;
     damagedRanges.remove(damaged);
-    if (!isRepaired) {
+    if (isRepaired) {
+      // The next copy uses the same node.
+      attemptCount--;
+      findNextDamage(damaged.segmentId(), damaged.position());
+    } else {
+      isRepairing = false;
       damagedRanges.add(damaged);
       // Otherwise a range could meet the same node in each of its turns.
       attemptCount += (int) context.nextRandom(2);
     }
+  }
+
+  /** Reads the rest of a repaired segment up to its next damaged block, and repairs that at once. */
+  private void findNextDamage(long segmentId, int position) {
+    context.runInBackground(
+        () -> scrubBlocks(segmentId, position),
+        (Optional<Feed.Range> rest) -> {
+          if (rest.isPresent()
+              && rest.get().segmentId() == segmentId
+              && rest.get().position() > position) {
+            findNextDamage(segmentId, rest.get().position());
+          } else {
+            isRepairing = false;
+            startNextRepair();
+          }
+        });
   }
 }

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import lockstep.shard.StateMachine;
 import lockstep.storage.DamagedStorageException;
@@ -24,7 +25,37 @@ public final class SegmentStreams {
         throws IOException;
   }
 
+  /** The next block of a backup stream is unreadable. The read can be repeated after its repair. */
+  public static final class MissingBlockException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    MissingBlockException(long segmentId) {
+      super("segment " + segmentId + " of a topic is damaged, or its replica has moved");
+    }
+  }
+
   private SegmentStreams() {}
+
+  /**
+   * Reads up to {@code maxBytes} of a backup stream, or nothing at its end.
+   *
+   * @throws MissingBlockException only if it has consumed no byte
+   */
+  public static byte[] readChunk(InputStream stream, int maxBytes) throws IOException {
+    byte[] chunk = new byte[maxBytes];
+    int length = 0;
+    try {
+      int count;
+      while (length < maxBytes && (count = stream.read(chunk, length, maxBytes - length)) >= 0) {
+        length += count;
+      }
+    } catch (MissingBlockException missing) {
+      if (length == 0) {
+        throw missing;
+      }
+    }
+    return length == maxBytes ? chunk : Arrays.copyOf(chunk, length);
+  }
 
   /** Returns the form of a shard in a backup: its state, and then the blocks of its segments. */
   public static InputStream openBackupStream(StateMachine.Snapshot snapshot, RangeReader reader) {
@@ -117,8 +148,7 @@ public final class SegmentStreams {
         SegmentManifest.Extent extent = extents.element();
         blocks.addAll(readNextBlocks(extent, position, reader));
         if (blocks.isEmpty()) {
-          throw new IOException(
-              "segment " + extent.segmentId() + " of a topic is damaged, or its replica has moved");
+          throw new MissingBlockException(extent.segmentId());
         }
         position = blocks.getLast().getEndPosition();
         if (position == extent.byteCount()) {

@@ -166,6 +166,8 @@ public final class ChannelOperations implements ChannelListener {
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.Poll) {
       return topics.deferPoll(operation.channel(), createRetry(session, sequence, operation));
+    } else if (operation instanceof Operation.GetStatistics) {
+      return topics.deferStatistics(operation.channel(), createRetry(session, sequence, operation));
     }
     return TopicLeader.deletesWindow(operation)
         ? channelChanges.deferOperation(

@@ -73,6 +73,12 @@ public final class TopicLeader {
     return feed == null ? null : feeder.deferPoll(feed, retry);
   }
 
+  /** Like {@link #deferPoll}, for statistics, which count from the value that a seek finds. */
+  public @Nullable RunningRequest deferStatistics(ObjectName name, Runnable retry) {
+    Feed feed = table.findFeed(name);
+    return feed == null || !feed.isSeeking() ? null : feeder.deferPoll(feed, retry);
+  }
+
   /** Completes a request, or returns false if it is a take or a settlement for a feed's channel. */
   public boolean tryRunOperation(
       long sessionId, long sequence, Operation.ChannelOperation operation) {
