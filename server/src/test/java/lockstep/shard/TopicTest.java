@@ -3,6 +3,7 @@ package lockstep.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
@@ -90,6 +91,39 @@ class TopicTest {
     assertThat(getStatistics().bufferedValueCount()).isZero();
     assertThat(client.call(new Operation.GetStatistics(feed)))
         .isEqualTo(new Result.Statistics(new ChannelStatistics(1000, 0, 0, 0, 2000)));
+  }
+
+  @Test
+  void anIdleWindowKeepsOnlyTheValuesBeforeItsLastDelivery() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    putValues(3, "first");
+    putValues(100, "second");
+    client.demand(feed, 2);
+    settle();
+    client.call(new Operation.Nack(client.deliveries.get(0).id(), /* isFailure= */ true));
+    client.call(new Operation.Ack(client.deliveries.get(1).id()));
+    assertThat(getStatistics().bufferedValueCount()).isGreaterThan(10);
+
+    fixture.advanceTime(Duration.ofSeconds(32));
+    assertThat(getStatistics().bufferedValueCount()).isEqualTo(3);
+    fixture.checkReplicas();
+    assertThat(drainFeed()).isEqualTo(102);
+  }
+
+  @Test
+  void aShortageOfHeapFreesAWindowWithoutATakerAtOnce() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    putValues(100, null);
+    client.demand(feed, 1);
+    settle();
+    client.call(new Operation.Ack(client.deliveries.get(0).id()));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(getStatistics().bufferedValueCount()).isPositive();
+
+    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(getStatistics().bufferedValueCount()).isZero();
+    assertThat(drainFeed()).isEqualTo(99);
   }
 
   @Test

@@ -53,6 +53,25 @@ public final class FeedChannels {
     return channel.queue.countValues() + channel.queue.countWithheldValues();
   }
 
+  public static long getHighestDeliveredId(Channel channel) {
+    return channel.highestDeliveredId;
+  }
+
+  public static void setHighestDeliveredId(Channel channel, long valueId) {
+    channel.highestDeliveredId = valueId;
+  }
+
+  /** Returns the count of the values that were appended after every delivered one. It scans. */
+  public static long countUndeliveredValues(Channel channel) {
+    return channel.queue.countValuesAfter(channel.highestDeliveredId);
+  }
+
+  /** Removes the values of {@link #countUndeliveredValues}. */
+  public void dropUndeliveredValues(Channel channel) {
+    channel.queue.dropValuesAfter(channel.highestDeliveredId);
+    settleChannel(channel);
+  }
+
   /** Returns the lowest id of a value that is not acknowledged, or {@link Long#MAX_VALUE}. */
   public static long findLowestValueId(Channel channel) {
     long lowestId = channel.queue.findOldestId();

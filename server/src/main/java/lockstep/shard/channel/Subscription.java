@@ -114,6 +114,9 @@ final class Subscription {
     HeldDelivery held = new HeldDelivery(delivery, number);
     channel.deliveries.addValue(held.valueId, held);
     channel.matchCount++;
+    if (channel.name.isTopicName()) {
+      channel.highestDeliveredId = Math.max(channel.highestDeliveredId, held.valueId);
+    }
     addDelivery(held);
     return held;
   }

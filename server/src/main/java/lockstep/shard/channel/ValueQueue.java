@@ -2,7 +2,10 @@ package lockstep.shard.channel;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
@@ -176,6 +179,41 @@ public final class ValueQueue {
     while (values.size() > keptCount) {
       dropValue(values.removeFirst());
     }
+  }
+
+  /** Returns the count of the values that {@link #dropValuesAfter} would drop. */
+  long countValuesAfter(long deliveredId) {
+    return values.size()
+        + Stream.concat(returnedValues.stream(), orderingKeys.captureValues().get().stream())
+            .filter(value -> value.id() > deliveredId)
+            .count();
+  }
+
+  /**
+   * Drops the values with an id above {@code deliveredId}, the highest that has been delivered.
+   * Those include all of {@link #values}, because no delivery passes the first of them.
+   */
+  void dropValuesAfter(long deliveredId) {
+    List<BufferedValue> blockedValues = orderingKeys.captureValues().get();
+    blockedValues.forEach(value -> orderingKeys.unblockValue(getOrderingKey(value)));
+    for (BufferedValue value : blockedValues) {
+      if (value.id() <= deliveredId) {
+        orderingKeys.blockValue(getOrderingKey(value), value);
+      } else {
+        byteCount -= value.value().length;
+      }
+    }
+    List<BufferedValue> unblockedValues =
+        returnedValues.stream().filter(value -> value.id() > deliveredId).toList();
+    returnedValues.removeIf(value -> value.id() > deliveredId);
+    unblockedValues.forEach(this::dropValue);
+    while (values.size() > 0) {
+      dropValue(values.removeFirst());
+    }
+  }
+
+  private static byte[] getOrderingKey(BufferedValue blocked) {
+    return Objects.requireNonNull(Envelope.parse(blocked.value()).orderingKey(), "ordering key");
   }
 
   private void dropValue(BufferedValue dropped) {

@@ -39,7 +39,8 @@ public final class Feed {
       long seekMillis,
       long droppedCount,
       List<Mark> marks,
-      long unmarkedBytes) {}
+      long unmarkedBytes,
+      long highestDeliveredId) {}
 
   /** The blocks of a segment that start from {@code position} and before {@code endPosition}. */
   public record Range(long segmentId, int position, int endPosition) {}
@@ -235,6 +236,22 @@ public final class Feed {
     channels.appendValue(channel, value);
   }
 
+  /** Returns whether the window has values after its last delivery, and the log still has all. */
+  public boolean canRewind() {
+    long count = window == null ? 0 : FeedChannels.countUndeliveredValues(window);
+    return count > 0 && nextOffset - count >= log.getStartOffset();
+  }
+
+  void rewindWindow(long millis) {
+    Channel channel = requireNonNull(window, "window");
+    nextOffset -= FeedChannels.countUndeliveredValues(channel);
+    position = 0;
+    nextMillis = millis;
+    marks.removeIf(mark -> mark.firstOffset() >= nextOffset);
+    addMark();
+    channels.dropUndeliveredValues(channel);
+  }
+
   private void addMark() {
     marks.add(new Mark(channels.getNextId(), nextOffset));
     unmarkedBytes = 0;
@@ -318,7 +335,8 @@ public final class Feed {
         seekMillis,
         droppedCount,
         List.copyOf(marks),
-        unmarkedBytes);
+        unmarkedBytes,
+        window == null ? 0 : FeedChannels.getHighestDeliveredId(window));
   }
 
   void restore(Image image) {
@@ -330,5 +348,8 @@ public final class Feed {
     droppedCount = image.droppedCount();
     marks.addAll(image.marks());
     unmarkedBytes = image.unmarkedBytes();
+    if (window != null) {
+      FeedChannels.setHighestDeliveredId(window, image.highestDeliveredId());
+    }
   }
 }

@@ -101,4 +101,18 @@ public sealed interface TopicCommand {
       requireNonNull(table.findPartition(partition), "partition").deleteBefore(offset);
     }
   }
+
+  /**
+   * Removes the values after the last delivered one from the window of {@code feed}, which will
+   * read them again.
+   *
+   * @param nextMillis about the time of the first of them
+   */
+  @Tag(9)
+  record Rewind(ObjectName feed, long nextMillis) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      requireNonNull(table.findFeed(feed), "feed").rewindWindow(nextMillis);
+    }
+  }
 }

@@ -85,6 +85,11 @@ final class Feeder {
     return poll;
   }
 
+  /** Returns whether a refill of feed {@code name} is under way, or a poll waits for one. */
+  boolean isBusy(ObjectName name) {
+    return busyFeeds.contains(name) || pollsByFeed.containsKey(name);
+  }
+
   private static boolean mustPollWait(Feed feed) {
     return feed.needsRefill() && !requireNonNull(feed.getWindow()).hasQueuedValue();
   }

@@ -45,6 +45,7 @@ public final class TopicLeader {
   private final ChannelTable channelTable;
   private final TopicLayout layout;
   private final Feeder feeder;
+  private final IdleWindows idleWindows;
   private long tickCount;
 
   public TopicLeader(Term term, TopicTable table, ChannelTable channelTable, TopicLayout layout) {
@@ -53,6 +54,7 @@ public final class TopicLeader {
     this.channelTable = channelTable;
     this.layout = layout;
     feeder = new Feeder(term, table);
+    idleWindows = new IdleWindows(term, table, channelTable, feeder);
   }
 
   /** Returns whether {@code operation} needs {@link #tryRunOperation}. */
@@ -281,6 +283,7 @@ public final class TopicLeader {
             new Command.ChangeTopic(new TopicCommand.Trim(partition.getName(), offset)));
       }
     }
+    idleWindows.checkAllWindows();
     feeder.checkAllFeeds();
   }
 }

@@ -1,0 +1,76 @@
+package lockstep.shard.leader.topic;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import lockstep.memory.ResourcePressure;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.ChannelTable;
+import lockstep.shard.channel.FeedChannels;
+import lockstep.shard.leader.term.Term;
+import lockstep.shard.state.Command;
+import lockstep.shard.topic.Feed;
+import lockstep.shard.topic.Partition;
+import lockstep.shard.topic.TopicCommand;
+import lockstep.shard.topic.TopicTable;
+
+/** Frees the windows of subscriptions whose takers have stopped. Their values stay in the log. */
+final class IdleWindows {
+  /** The next take may have to read a segment from its start, so it must be rare. */
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** Since {@code startNanos}, a window has had no taker at a check, and delivered no new value. */
+  private record IdlePeriod(long highestDeliveredId, long startNanos) {}
+
+  private final Term term;
+  private final TopicTable table;
+  private final ChannelTable channelTable;
+  private final Feeder feeder;
+  private Map<Channel, IdlePeriod> periodsByWindow = new HashMap<>();
+
+  IdleWindows(Term term, TopicTable table, ChannelTable channelTable, Feeder feeder) {
+    this.term = term;
+    this.table = table;
+    this.channelTable = channelTable;
+    this.feeder = feeder;
+  }
+
+  /** During a shortage of heap, a window is freed once two checks have found it idle. */
+  void checkAllWindows() {
+    ResourcePressure pressure = term.findPressure();
+    boolean isShortOfHeap =
+        pressure != null && pressure.resource() == ResourcePressure.Resource.HEAP;
+    long nowNanos = term.context.nanoTime();
+    Map<Channel, IdlePeriod> previousPeriods = periodsByWindow;
+    periodsByWindow = new HashMap<>();
+    for (Partition partition : table.getPartitions()) {
+      for (Feed feed : partition.getFeeds()) {
+        Channel window = feed.getWindow();
+        if (window == null
+            || window.hasTaker()
+            || window.countAllValues() == 0
+            || feeder.isBusy(feed.getName())) {
+          continue;
+        }
+        long highestDeliveredId = FeedChannels.getHighestDeliveredId(window);
+        IdlePeriod period = previousPeriods.get(window);
+        if (period == null || period.highestDeliveredId() != highestDeliveredId) {
+          periodsByWindow.put(window, new IdlePeriod(highestDeliveredId, nowNanos));
+        } else if (isShortOfHeap || nowNanos - period.startNanos() >= IDLE_TIMEOUT_NANOS) {
+          rewindFeed(feed);
+        } else {
+          periodsByWindow.put(window, period);
+        }
+      }
+    }
+  }
+
+  private void rewindFeed(Feed feed) {
+    if (feed.canRewind()) {
+      long nowMillis = term.context.getTopicContext().currentTimeMillis();
+      long ageMillis = feed.createStatistics(channelTable, nowMillis).oldestAgeMillis();
+      term.appendCommand(
+          new Command.ChangeTopic(new TopicCommand.Rewind(feed.getName(), nowMillis - ageMillis)));
+    }
+  }
+}
