@@ -38,6 +38,7 @@ import lockstep.recovery.BackupFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files of topics on real servers, through the Java API. */
 @Timeout(300)
@@ -200,6 +201,24 @@ class TopicFilesTest {
             LocalCluster.start(createOptions("restored").setBackup(BackupFile.verify(backup)));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       assertEvents(openTopic(client).subscribe("reader"), 3000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "force drops a lost block only on a shard that has no majority",
+      withExceptions = AssertionError.class)
+  void forceDropsABlockThatNoReplicaHas() throws Exception {
+    try (LocalCluster cluster = startWithBacklog();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      cluster.awaitHealthy();
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        Files.delete(listSegments(cluster, nodeId).get(0));
+      }
+      runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss")
+          .requireOutput();
+      assertThatThrownBy(openTopic(client).subscribe("stopped")::getStatistics)
+          .hasMessageContaining("missed");
     }
   }
 

@@ -3,12 +3,14 @@ package lockstep.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ShardMap;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
@@ -20,11 +22,12 @@ class TopicTest {
   private static final int WINDOW_BYTES = 2000;
   private static final TopicLayout LAYOUT = new TopicLayout(64, 256, 1024, 4 * WINDOW_BYTES);
   private static final TopicName TOPIC = TopicName.ofTopic("events", 1);
+  private static final int SHARD = new ShardMap(2).getOwner(TOPIC.listPartitions().get(0));
 
   private final ShardFixture fixture =
-      new ShardFixture(1, new ShardOptions(Timeouts.DEFAULTS, 1024, LAYOUT));
-  private final TestTopicFiles files = fixture.shards.get(0).topicFiles;
-  private final TestClient client = fixture.connect(0);
+      new ShardFixture(2, new ShardOptions(Timeouts.DEFAULTS, 1024, LAYOUT));
+  private final TestTopicFiles files = fixture.shards.get(SHARD).topicFiles;
+  private final TestClient client = fixture.connect(SHARD);
   private final ObjectName feed = TOPIC.toSubscription("reader").listFeeds().get(0);
 
   private void createTopic(long retentionMillis, long maxBytes) {
@@ -53,7 +56,7 @@ class TopicTest {
   }
 
   private ShardStatistics getStatistics() {
-    return fixture.shards.get(0).getStatistics();
+    return fixture.shards.get(SHARD).getStatistics();
   }
 
   /** Returns the count of the values that polls get and acknowledge. */
@@ -120,7 +123,7 @@ class TopicTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(getStatistics().bufferedValueCount()).isPositive();
 
-    fixture.pressures.put(0, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
+    fixture.pressures.put(SHARD, new ResourcePressure(0, ResourcePressure.Resource.HEAP, false));
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(getStatistics().bufferedValueCount()).isZero();
     assertThat(drainFeed()).isEqualTo(99);
@@ -194,11 +197,41 @@ class TopicTest {
     putValues(500, null);
     client.call(new Operation.Ack(client.deliveries.get(1).id()));
     fixture.advanceTime(Duration.ofSeconds(1));
-    fixture.failOver(0);
+    fixture.failOver(SHARD);
     client.reconnect();
 
     Result.Lagged lagged = (Result.Lagged) client.call(new Operation.GetStatistics(feed));
     seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
     assertThat(lagged.missedCount()).isGreaterThan(400).isEqualTo(499 - drainFeed());
+  }
+
+  @Test
+  void aValueIsNotMissedIfItsAcknowledgementWasClaimedBeforeItsDeletion() {
+    createTopic(0, 2000);
+    client.demand(feed, 1);
+    putValues(1, null);
+    ObjectName key = fixture.createName("key", 1 - SHARD);
+    TestClient coordinator = fixture.connect(1 - SHARD);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    long transaction =
+        coordinator.transact(
+            List.of(key),
+            List.of(client.deliveries.get(0).id()),
+            List.of(),
+            run -> {
+              run.acknowledge(0);
+              return run.append(key, "a");
+            });
+    fixture.settle();
+    putValues(499, null);
+    fixture.advanceTime(Duration.ofMillis(400));
+    assertThat(client.call(new Operation.GetStatistics(feed))).isInstanceOf(Result.Lagged.class);
+    fixture.releaseMessages();
+    fixture.settle();
+    assertThat(coordinator.getReturned(transaction)).isEqualTo("a");
+
+    Result.Lagged lagged = (Result.Lagged) client.call(new Operation.GetStatistics(feed));
+    seek(new TopicRequest.Seek(TopicRequest.EARLIEST));
+    assertThat(lagged.missedCount()).isEqualTo(499 - drainFeed());
   }
 }

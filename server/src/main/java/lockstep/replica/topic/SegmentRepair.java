@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the damaged blocks of a replica, and fetches them again from the other replicas in turn. It
- * reads every file after a start, after any damage and periodically, because a backlog may not be read for days.
+ * reads every file after a start, after any damage and periodically, because a backlog may not be
+ * read for days.
  */
 final class SegmentRepair {
   private static final long SCRUB_INTERVAL_NANOS = Duration.ofHours(6).toNanos();
@@ -182,7 +183,9 @@ final class SegmentRepair {
     }
   }
 
-  /** Reads the rest of a repaired segment up to its next damaged block, and repairs that at once. */
+  /**
+   * Reads the rest of a repaired segment up to its next damaged block, and repairs that at once.
+   */
   private void findNextDamage(long segmentId, int position) {
     context.runInBackground(
         () -> scrubBlocks(segmentId, position),

@@ -20,4 +20,7 @@ public interface PutTargets {
 
   /** Appends {@code value}, unless target {@code targetId} has been deleted. */
   void putValue(ObjectName name, long targetId, byte[] value);
+
+  /** Reports that a transaction has acknowledged a value of {@code channel} after its deletion. */
+  default void handleLateAcknowledgement(ObjectName channel) {}
 }

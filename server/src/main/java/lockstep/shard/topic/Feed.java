@@ -291,6 +291,11 @@ public final class Feed {
     }
   }
 
+  /** A transaction that had claimed a delivery before the feed became lagged has committed. */
+  void handleLateAcknowledgement() {
+    droppedCount = Math.max(0, droppedCount - 1);
+  }
+
   void deleteWindow() {
     Channel deleted = window;
     window = null;

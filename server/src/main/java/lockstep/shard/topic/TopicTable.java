@@ -104,6 +104,14 @@ public final class TopicTable implements PutTargets {
     }
   }
 
+  @Override
+  public void handleLateAcknowledgement(ObjectName channel) {
+    Feed feed = feeds.get(channel);
+    if (feed != null) {
+      feed.handleLateAcknowledgement();
+    }
+  }
+
   void appendValue(Partition partition, byte[] value) {
     if (partition.log.tailMillis.size() == partition.log.tail.size()) {
       unstampedPartitions.add(partition);
