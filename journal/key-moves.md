@@ -47,3 +47,39 @@ planted bugs within 73 seeds each. It missed two others:
 |---|---|
 | A write is mirrored to a stale copy, only between a refresh and its answer | Survived 60 seeds. Replaced by one that omits the full value |
 | A refresh ignores the pool's grants | Survived about 300 seeds and `RandomizedShardTest`, probably because a pool coordinates most transactions on its keys. Two tests of `KeyMoveTest` fail with it |
+
+## Independent check on real processes
+
+A model that wrote none of this code recorded the calls of three client processes, with a generator and a checker that share no code with the
+harness. A further process kept moving their keys. The checker covers exactly-once writes, strict serializability, watches, scans, validators,
+TTLs, deletion, `resolve-outcome`, and the order of asynchronous swaps and of puts. No run broke a promise.
+
+| Servers, shards | Clients | Operations | Moves to pools | Faults |
+|---|---|---|---|---|
+| 3, 16 | Direct, 2 runs | 217,950 | 3,118 | 42 |
+| 3, 16 | Through gateways, 2 runs | 200,215 | 4,109 | 37 |
+| 5, 16 | Through gateways; overlapping faults | 32,301 | 52 | 28 |
+| 5, 12 | Direct; overlapping faults, lost majorities, no channels | 22,220 | 1,028 | 46 |
+| 3, 4 | Direct; values of up to 1.5 MiB, no channels | 18,660 | 1,350 | 13 |
+
+The run with 52 moves proves little: its mover opened a connection per request, which probably overloaded the fault proxy.
+With a planted bug, in which a pool does not mirror a watched key that it adopts, the same check failed in a run of 10 s.
+
+Transfers among 24 refs, 12 of them watched, ran with that mover in these cases:
+
+| Case | Result |
+|---|---|
+| 5 restores: 4 of backups under load, 1 of a backup of a restored cluster | Total, acknowledged writes, validators and scans are right |
+| 4 times `force` after the loss of 2 of 5 disks | The total changed once, when the survivor had been frozen, as `force` warns. Each round with a gap in a watch reported a skip |
+| 3 times `force --allow-empty` after the loss of 3 of 5 | Later transfers keep the total, so no key has two owners. Neither `force` case shows what was lost, because the load continued |
+| A rolling restart, and 8,455 moves | No failed call but by the validator, and no skip. All keys had returned 16 s after the last move, and the heap of one server had no entry for any |
+
+| Finding | Outcome |
+|---|---|
+| A read that waits for a lost pool timed out with a message that blamed its healthy home | The message lists the shards without a leader |
+| The manual said that a key keeps the pool's value if only its home loses entries. If the home loses an acknowledged `Return`, it falls back to a copy that can be as old as the move | The manual and the plan of `force` say so, and `RecoveredMoveTest` pins it. A remedy would make pools keep returned values without a bound |
+| A `deref` just after a `swap-async!` saw it in 300 of 300 calls at the home, and in 29 on a moved key | Nothing promised that order. The guarantees now exclude it |
+| `checkNoAborts` excuses every abort of a shard that has ever moved a key | Unchanged. Excusing only those before the shard's next execution failed 2 of 8 Zipf runs, probably on waiters that abort later |
+
+From reading, and not reproduced: a `Copy` ignores shortages and congestion, so a scan of many keys that have grown to megabytes at their pool
+can double their memory. In one attempt with 70 keys of 4 MB, all but 5 returned home before they had grown.
