@@ -444,6 +444,12 @@ public sealed interface Operation {
   /** Like {@link DelayedNack}, for a value that has not failed: its delivery count stays. */
   @Tag(26)
   record Postpone(DeliveryId delivery, long delayMillis) implements Settlement {
+    /**
+     * As {@code delayMillis}, lets the channel's leader end the delay when a shard returns. The
+     * leader substitutes it for any delay while a shard is unreachable.
+     */
+    public static final long UNTIL_RECOVERY = DelayedNack.MAX_DELAY.toMillis();
+
     public Postpone {
       var unused = DelayedNack.convertToMillis(Duration.ofMillis(delayMillis));
     }

@@ -2,6 +2,7 @@ package lockstep.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,18 @@ class ContentionTest {
     String options = "--rates 2000,2000 --pattern PAIR";
     assertThat(measureP99Millis(options + " --input-cpu-us 300"))
         .isGreaterThan(2 * measureP99Millis(options));
+  }
+
+  /** The servers have too little CPU time left to retry the tasks of the lost shards as well. */
+  @Test
+  void tasksThatNeedNoLostShardFinishWithinASecondNearCapacity() {
+    ContentionReport report =
+        ContentionReport.runSimulation(
+            "--pattern TASK --servers 7 --clients 10 --concurrency 40 --input-cpu-us 190"
+                + " --lose-majority-at 2 --rates "
+                + String.join(",", Collections.nCopies(9, "1000")));
+    assertThat(report.getCost("needed one")).isGreaterThan(20);
+    assertThat(report.getCost("within 1 s")).isGreaterThanOrEqualTo(90);
   }
 
   /** Returns the latency in the last second of a run with {@code options}. */

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The delay of the values that a consumer gives back because a shard is unreachable. It is half of
- * the outage so far, so that the rate of retries stays level while such values accumulate.
- * Thread-safe.
+ * the outage so far, so that the rate of retries stays level while such values accumulate. A
+ * channel's leader that sees an outage itself waits for its end instead. Thread-safe.
  */
-final class OutageBackoff {
+public final class OutageBackoff {
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -36,7 +36,7 @@ final class OutageBackoff {
   }
 
   /** Returns whether the refusal at {@code nowNanos} is the first of an outage. */
-  synchronized boolean recordRefusal(long nowNanos) {
+  public synchronized boolean recordRefusal(long nowNanos) {
     boolean isFirst =
         delayNanos == 0 || nowNanos - lastRefusalNanos > delayNanos + END_MARGIN_NANOS;
     if (isFirst) {
@@ -47,7 +47,7 @@ final class OutageBackoff {
     return isFirst;
   }
 
-  synchronized long getDelayMillis() {
+  public synchronized long getDelayMillis() {
     return Duration.ofNanos(delayNanos).toMillis();
   }
 }

@@ -27,6 +27,9 @@ import picocli.CommandLine.Spec;
 public final class ContentionCommand implements Callable<Integer> {
   private static final long DRAIN_TIMEOUT = 2 * SECOND;
 
+  /** Exceeds the longest delay of a postponed task. */
+  private static final long RECOVERY_TIMEOUT = 40 * SECOND;
+
   @SuppressWarnings("NullAway.Init")
   @Spec
   CommandSpec spec;
@@ -85,6 +88,21 @@ public final class ContentionCommand implements Callable<Integer> {
   int powerLossSecond;
 
   @Option(
+      names = "--lose-majority-at",
+      paramLabel = "S",
+      description = "Kill two servers of --lost-shard from second S to the last; 0 is never.")
+  int majorityLossSecond;
+
+  @Option(names = "--lost-shard", paramLabel = "N", description = "Shard 0 is the first pool.")
+  int lostShard;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "Tasks that each client handles at once, with --pattern task.")
+  int concurrency = 1 << 16;
+
+  @Option(
       names = "--new-keys-at",
       paramLabel = "S",
       description = "Replace the hot keys as second S begins; 0 is never.")
@@ -122,16 +140,23 @@ public final class ContentionCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--check-logs needs all servers, so it excludes --power-loss-at");
     }
+    if (majorityLossSecond > 0 && (isChecked || lostShard < 0 || lostShard >= shardCount)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--lose-majority-at excludes --check-logs, and needs a --lost-shard from 0 to "
+              + (shardCount - 1));
+    }
     if (serverCount < 3) {
       throw new ParameterException(spec.commandLine(), "--servers must be at least 3");
     }
     if (shardCount < 1
         || clientCount < 1
         || maxInFlightCount < 1
+        || concurrency < 1
         || rates.stream().anyMatch(rate -> rate < 1)) {
       throw new ParameterException(
           spec.commandLine(),
-          "--shards, --clients, --in-flight and each of --rates must be at least 1");
+          "--shards, --clients, --in-flight, --concurrency and each of --rates must be at least 1");
     }
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
     long inputCpuNanos = (long) (inputCpuMicros * MICROSECOND);
@@ -144,10 +169,17 @@ public final class ContentionCommand implements Callable<Integer> {
                     (long) (commitMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND)
                 : ContentionRun.Delays.createForHop(
                     (long) (hopMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND),
-            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount),
+            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount, concurrency),
             isChecked);
     List<ContentionRun.Window> windows = new ArrayList<>();
+    if (majorityLossSecond > 0) {
+      run.readPlacement();
+    }
+    ShardOutage outage = null;
     for (int rate : rates) {
+      if (windows.size() + 1 == majorityLossSecond) {
+        outage = run.removeMajority(lostShard);
+      }
       if (windows.size() + 1 == powerLossSecond) {
         run.stopServer();
       }
@@ -156,7 +188,7 @@ public final class ContentionCommand implements Callable<Integer> {
       }
       windows.add(run.runSecond(rate, windows.size() + 1 == stallSecond));
     }
-    run.finishTransactions(DRAIN_TIMEOUT);
+    run.finishTransactions(outage == null ? DRAIN_TIMEOUT : RECOVERY_TIMEOUT);
     PrintWriter output = spec.commandLine().getOut();
     try {
       if (isChecked) {
@@ -167,6 +199,9 @@ public final class ContentionCommand implements Callable<Integer> {
       return 1;
     }
     printCosts(windows.get(windows.size() - 1), output);
+    if (outage != null) {
+      printOutage(outage, output);
+    }
     printLatencies(windows, output);
     return 0;
   }
@@ -193,6 +228,17 @@ public final class ContentionCommand implements Callable<Integer> {
                                     type.getKey(),
                                     type.getValue() / taskCount))
                         .collect(Collectors.joining(", "))));
+  }
+
+  private static void printOutage(ShardOutage outage, PrintWriter output) {
+    output.printf(
+        Locale.ROOT,
+        "While shards %s had no majority, in percent:%n  %-16s %8.1f%n  %-16s %8.1f  of the others%n",
+        outage.shardIds,
+        "needed one",
+        100.0 * outage.dependentCount / Math.max(1, outage.dependentCount + outage.independentCount),
+        "within 1 s",
+        100.0 * outage.timelyCount / Math.max(1, outage.independentCount));
   }
 
   private static void printLatencies(List<ContentionRun.Window> windows, PrintWriter output) {

@@ -1,5 +1,6 @@
 package lockstep.simulation.contention;
 
+import static java.util.Objects.requireNonNull;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
@@ -8,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -22,10 +24,12 @@ import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Open-loop load on production servers and clients in virtual time. Unless inputs are charged CPU
@@ -33,7 +37,7 @@ import org.HdrHistogram.Histogram;
  */
 final class ContentionRun {
   /** The size of the cluster and of its load. */
-  record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount) {}
+  record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount, int concurrency) {}
 
   /** The delays of the hardware, in nanoseconds. {@code inputCpu} is per message to a leader. */
   record Delays(long minHop, long maxHop, long maxSync, long inputCpu, long cycle) {
@@ -67,6 +71,8 @@ final class ContentionRun {
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
 
   private final int initialTermCount;
+  private @Nullable StatusRound placement;
+  private @Nullable ShardOutage outage;
   private boolean isStalled;
   private long submittedCount;
   private long completedCount;
@@ -120,7 +126,7 @@ final class ContentionRun {
       var unused = client.connect(ClientCore.NO_TIMEOUT);
       clients.add(client);
     }
-    driver = new TaskDriver(scheduler, random, pattern, clients);
+    driver = new TaskDriver(scheduler, random, pattern, clients, size.concurrency());
     driver.createChannels();
     scheduler.runFor(500 * MILLISECOND);
     initialTermCount = cluster.getLeaderActivity().getTermCount();
@@ -151,6 +157,24 @@ final class ContentionRun {
                                     replica.shard() == shard
                                         && replica.role() == ReplicaRole.LEADER))
                 .forEach(node -> cluster.getServers().get(node.nodeId()).startOutage(true)));
+  }
+
+  /** Prepares {@link #removeMajority}, which must not wait for a status while the load pauses. */
+  void readPlacement() {
+    placement = cluster.waitForStatus("the cluster is healthy", StatusRound::isHealthy);
+  }
+
+  /** Kills two servers of {@code shard}, until {@link #finishTransactions}. */
+  ShardOutage removeMajority(int shard) {
+    ShardOutage started =
+        new ShardOutage(
+            requireNonNull(placement),
+            shard,
+            Set.of(TaskDriver.TASK_CHANNEL, TaskDriver.COUNTER),
+            meter.poolsByKey);
+    started.nodeIds.forEach(node -> cluster.getServer(node).startOutage(/* isPowerLoss= */ false));
+    outage = started;
+    return started;
   }
 
   void replaceHotKeys() {
@@ -194,6 +218,9 @@ final class ContentionRun {
    */
   void finishTransactions(long timeoutNanos) {
     isStalled = false;
+    if (outage != null) {
+      outage.nodeIds.forEach(node -> cluster.getServer(node).endOutage());
+    }
     startTransactions();
     if (scheduler.runUntil(() -> getPendingCount() == 0, timeoutNanos)) {
       driver.checkValues();
@@ -225,9 +252,14 @@ final class ContentionRun {
   private void submitTransaction(Histogram latencies) {
     long startTime = scheduler.getTime();
     submittedCount++;
+    TaskDriver.Task task = driver.drawTask();
+    ShardOutage tally = outage != null && outage.recordSubmission(task.keys()) ? outage : null;
     backlog.add(
-        driver.drawTask(
+        () -> driver.startTask(task,
             () -> {
+              if (tally != null) {
+                tally.recordIndependentLatency(scheduler.getTime() - startTime);
+              }
               completedCount++;
               startTransactions();
               latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);

@@ -2,10 +2,12 @@ package lockstep.simulation.contention;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
@@ -19,6 +21,9 @@ import lockstep.wire.WireReader;
 
 /** Creates production state machines whose leaders count their inputs and their log. */
 final class CostMeter implements StateMachineFactory {
+  /** The keys that have moved, according to the leaders' logs. */
+  final Map<ObjectName, Integer> poolsByKey = new HashMap<>();
+
   private final StateMachineFactory factory;
   private final Runnable onInput;
 
@@ -90,7 +95,13 @@ final class CostMeter implements StateMachineFactory {
       WireReader reader = new WireReader(entry);
       while (reader.hasRemaining()) {
         int startOffset = reader.getOffset();
-        String type = Command.CODEC.read(reader).getClass().getSimpleName();
+        Command command = Command.CODEC.read(reader);
+        if (command instanceof Command.MoveOut move) {
+          poolsByKey.put(move.key(), move.pool());
+        } else if (command instanceof Command.MoveBack move) {
+          poolsByKey.remove(move.key());
+        }
+        String type = command.getClass().getSimpleName();
         addCount(Cost.COMMANDS, type, 1);
         addCount(Cost.LOG_BYTES, type, reader.getOffset() - startOffset);
       }

@@ -48,8 +48,10 @@ final class CounterEvaluator implements Evaluator {
             .filter(
                 channel -> input.getPutAccess(channel) == TransactionInput.PutAccess.NOT_RESERVED)
             .toList();
-    if (!missingChannels.isEmpty()) {
-      return new Evaluation.NeedsKeys(List.of(), missingChannels);
+    List<ObjectName> missingKeys =
+        increment.keys().stream().filter(key -> !input.isAvailable(key)).toList();
+    if (!missingKeys.isEmpty() || !missingChannels.isEmpty()) {
+      return new Evaluation.NeedsKeys(missingKeys, missingChannels);
     }
     List<Evaluation.Write> writes = new ArrayList<>();
     List<Long> values = new ArrayList<>();

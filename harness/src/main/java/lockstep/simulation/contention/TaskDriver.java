@@ -1,12 +1,15 @@
 package lockstep.simulation.contention;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import lockstep.client.consumer.OutageBackoff;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.TakerEpoch;
@@ -32,31 +35,35 @@ import org.jspecify.annotations.Nullable;
 final class TaskDriver {
   private static final byte[] BUNDLE = {1};
   private static final BundleId BUNDLE_ID = BundleId.compute(BUNDLE);
-  private static final ObjectName TASK_CHANNEL = ObjectName.of(KeyPattern.CHANNEL_TAG);
-  private static final ObjectName COUNTER = ObjectName.of("counter");
+  static final ObjectName TASK_CHANNEL = ObjectName.of(KeyPattern.CHANNEL_TAG);
+  static final ObjectName COUNTER = ObjectName.of("counter");
   private static final int TASK_BYTES = 300;
 
-  /** So large that a task never waits for a worker. */
-  private static final int WINDOW_SIZE = 1 << 16;
+  /** The offset of a task's index in its value, after the envelope. */
+  private static final int INDEX_OFFSET = 1;
 
-  private record Task(List<ObjectName> keys, boolean swapsCounter, Runnable onCompleted) {}
+  record Task(long index, List<ObjectName> keys, List<ObjectName> putChannels, ClientCore client) {}
+
+  private record QueuedTask(Task task, Runnable onCompleted) {}
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final KeyPattern pattern;
   private final List<ClientCore> clients;
+  private final int concurrency;
 
   /** The counter values that each key has returned. Each must occur once. */
   private final Map<ObjectName, BitSet> valuesByKey = new HashMap<>();
 
-  /** The tasks whose values are in the channel. Each delivery stands for the oldest. */
-  private final ArrayDeque<Task> queuedTasks = new ArrayDeque<>();
+  /** The tasks whose values are in the channel, by index. */
+  private final Map<Long, QueuedTask> queuedTasks = new HashMap<>();
 
   private int keyGeneration;
   private long taskCount;
 
   TaskDriver(
-      Scheduler scheduler, SplittableRandom random, KeyPattern pattern, List<ClientCore> clients) {
+      Scheduler scheduler, SplittableRandom random, KeyPattern pattern, List<ClientCore> clients, int concurrency) {
+    this.concurrency = concurrency;
     this.scheduler = scheduler;
     this.random = random;
     this.pattern = pattern;
@@ -80,7 +87,7 @@ final class TaskDriver {
         result -> {
           if (channel.equals(TASK_CHANNEL)) {
             clients.forEach(
-                client -> client.openWindow(channel, new Worker(client)).setSize(WINDOW_SIZE));
+                client -> client.openWindow(channel, new Worker(client)).setSize(concurrency));
           }
         });
   }
@@ -89,21 +96,21 @@ final class TaskDriver {
     keyGeneration++;
   }
 
-  /** Draws the next task, and returns the action that starts it. */
-  Runnable drawTask(Runnable onCompleted) {
+  Task drawTask() {
     long index = taskCount++;
     List<ObjectName> keys = pattern.drawKeys(random, index, keyGeneration);
     List<ObjectName> putChannels = pattern.drawPutChannels(random);
-    ClientCore client = drawClient();
+    return new Task(index, keys, putChannels, drawClient());
+  }
+
+  void startTask(Task task, Runnable onCompleted) {
     if (pattern != KeyPattern.TASK) {
-      return () -> submitIncrement(client, keys, putChannels, List.of(), onCompleted);
+      submitIncrement(task.client(), task.keys(), task.putChannels(), null, onCompleted);
+      return;
     }
-    return () -> {
-      queuedTasks.add(new Task(keys, index % 3 != 0, onCompleted));
-      byte[] value = new byte[TASK_BYTES];
-      value[0] = 1;
-      submitOperation(client, new Operation.Put(TASK_CHANNEL, value), result -> {});
-    };
+    queuedTasks.put(task.index(), new QueuedTask(task, onCompleted));
+    ByteBuffer value = ByteBuffer.allocate(TASK_BYTES).put((byte) 1).putLong(task.index());
+    submitOperation(task.client(), new Operation.Put(TASK_CHANNEL, value.array()), result -> {});
   }
 
   private ClientCore drawClient() {
@@ -114,13 +121,14 @@ final class TaskDriver {
       ClientCore client,
       List<ObjectName> keys,
       List<ObjectName> putChannels,
-      List<DeliveryId> deliveries,
+      Worker.@Nullable Handler handler,
       Runnable onCompleted) {
     Call call = new Call(BUNDLE_ID, Increment.CODEC.encode(new Increment(keys, putChannels)));
     List<ObjectName> predictedChannels = pattern == KeyPattern.PUT_LOOP ? List.of() : putChannels;
     submitOperation(
         client,
-        new Operation.Transact(call, keys, deliveries, predictedChannels),
+        new Operation.Transact(call, keys, handler == null ? List.of() : List.of(handler.deliveryId), predictedChannels),
+        handler,
         result -> {
           recordValues(keys, (Result.Returned) result);
           onCompleted.run();
@@ -128,6 +136,11 @@ final class TaskDriver {
   }
 
   private void submitOperation(ClientCore client, Operation operation, Consumer<Result> onResult) {
+    submitOperation(client, operation, null, onResult);
+  }
+
+  /** With a {@code handler}, {@code operation} is sent like the {@code dosync} of a consumer. */
+  private void submitOperation(ClientCore client, Operation operation, Worker.@Nullable Handler handler, Consumer<Result> onResult) {
     var unused =
         client.submit(
             operation,
@@ -145,7 +158,21 @@ final class TaskDriver {
 
               @Override
               public void handleFailure(RequestFailure failure) {
-                failRun("a request failed: " + failure);
+                if (handler == null) {
+                  failRun("a request failed: " + failure);
+                } else {
+                  handler.handleFailure(failure);
+                }
+              }
+
+              @Override
+              public boolean failsFast() {
+                return handler != null;
+              }
+
+              @Override
+              public boolean areKeysPredicted() {
+                return handler != null;
               }
             });
   }
@@ -180,6 +207,7 @@ final class TaskDriver {
   /** Reads the parcel of each task, and acknowledges the task in a transaction on its keys. */
   private final class Worker implements WindowHandler {
     private final ClientCore client;
+    private final OutageBackoff backoff = new OutageBackoff();
 
     Worker(ClientCore client) {
       this.client = client;
@@ -187,28 +215,56 @@ final class TaskDriver {
 
     @Override
     public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
-      Task task = queuedTasks.remove();
-      client.read(
-          task.keys().get(0),
-          ClientCore.NO_TIMEOUT,
-          new ReadHandler() {
-            @Override
-            public void handleObject(@Nullable StoredObject parcel) {
-              submitIncrement(
-                  client, task.keys(), List.of(), List.of(delivery.id()), () -> finishTask(task));
-            }
-
-            @Override
-            public void handleFailure(RequestFailure failure) {
-              failRun("a read failed: " + failure);
-            }
-          });
+      long index = ByteBuffer.wrap(delivery.value()).getLong(INDEX_OFFSET);
+      Handler handler = new Handler(delivery.id(), requireNonNull(queuedTasks.get(index)).task());
+      if (delivery.deliveryCount() == 1) {
+        handler.readParcel();
+      } else {
+        submitOperation(
+            client, new Operation.StartAttempt(delivery.id()), result -> handler.readParcel());
+      }
     }
 
-    private void finishTask(Task task) {
-      task.onCompleted().run();
-      if (task.swapsCounter()) {
-        submitIncrement(client, List.of(COUNTER), List.of(), List.of(), () -> {});
+    /** The work on one delivery. Like a consumer, it postpones a task that needs a lost shard. */
+    private final class Handler implements ReadHandler {
+      final DeliveryId deliveryId;
+      private final Task task;
+
+      Handler(DeliveryId deliveryId, Task task) {
+        this.deliveryId = deliveryId;
+        this.task = task;
+      }
+
+      void readParcel() {
+        client.read(task.keys().get(0), ClientCore.NO_TIMEOUT, this);
+      }
+
+      @Override
+      public boolean failsFast() {
+        return true;
+      }
+
+      @Override
+      public void handleObject(@Nullable StoredObject parcel) {
+        submitIncrement(client, task.keys(), task.putChannels(), this, this::finishTask);
+      }
+
+      private void finishTask() {
+        requireNonNull(queuedTasks.remove(task.index())).onCompleted().run();
+        if (task.index() % 3 != 0) {
+          submitIncrement(client, List.of(COUNTER), List.of(), null, () -> {});
+        }
+      }
+
+      @Override
+      public void handleFailure(RequestFailure failure) {
+        if (failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE) {
+          failRun("a handler failed: " + failure);
+          return;
+        }
+        var unused = backoff.recordRefusal(scheduler.getTime());
+        submitOperation(
+            client, new Operation.Postpone(deliveryId, backoff.getDelayMillis()), result -> {});
       }
     }
 

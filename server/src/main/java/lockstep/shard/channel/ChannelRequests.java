@@ -337,6 +337,10 @@ public final class ChannelRequests {
       channel.removeDelivery(held);
       channel.queue.delayValue(
           held.delivery, table.delays, nack.delayMillis(), /* isFailure= */ true, nack.failure());
+    } else if (settlement instanceof Operation.Postpone postpone
+        && postpone.delayMillis() == Operation.Postpone.UNTIL_RECOVERY) {
+      channel.removeDelivery(held);
+      channel.queue.suspendValue(held.delivery, table.delays);
     } else if (settlement instanceof Operation.Postpone postpone) {
       channel.removeDelivery(held);
       channel.queue.delayValue(

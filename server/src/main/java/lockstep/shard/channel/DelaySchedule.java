@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class DelaySchedule {
   static final long UNSCHEDULED = Long.MAX_VALUE;
 
+  /** The due time of a suspended value is the time of its suspension plus this. */
+  static final long SUSPENSION_OFFSET = 1L << 62;
+
   /** A delayed put that arrived after the last reading of the clock, which may be long ago. */
   record UnstartedPut(ValueQueue queue, long id, byte[] value) {}
 
@@ -25,6 +28,9 @@ public final class DelaySchedule {
       new TreeSet<>(
           Comparator.<ValueQueue>comparingLong(queue -> queue.scheduledMillis)
               .thenComparingLong(queue -> queue.id));
+
+  private final TreeSet<ValueQueue> queuesWithSuspendedValues =
+      new TreeSet<>(Comparator.comparingLong(queue -> queue.id));
 
   private long clockMillis;
   private long valueCount;
@@ -106,8 +112,54 @@ public final class DelaySchedule {
   }
 
   void addValue(ValueQueue queue, DelayedValue value) {
-    queue.delayedValues.add(value);
-    countValue(queue, value);
+    if (value.dueMillis() >= SUSPENSION_OFFSET) {
+      queue.suspendedValues.add(value);
+      queuesWithSuspendedValues.add(queue);
+    } else {
+      queue.delayedValues.add(value);
+      countValue(queue, value);
+    }
+  }
+
+  public boolean hasSuspendedValues() {
+    return !queuesWithSuspendedValues.isEmpty();
+  }
+
+  /** Returns when the oldest suspended value was suspended, or {@link Long#MAX_VALUE}. */
+  public long findFirstSuspensionMillis() {
+    return queuesWithSuspendedValues.stream()
+        .mapToLong(DelaySchedule::getFirstSuspensionMillis)
+        .min()
+        .orElse(UNSCHEDULED);
+  }
+
+  private static long getFirstSuspensionMillis(ValueQueue queue) {
+    DelayedValue first = queue.suspendedValues.peek();
+    return first == null ? UNSCHEDULED : first.dueMillis() - SUSPENSION_OFFSET;
+  }
+
+  /**
+   * Makes up to {@code maxCount} values due that were suspended at or before {@code
+   * lastSuspensionMillis}, and returns their channels.
+   */
+  List<ValueQueue> resumeValues(long lastSuspensionMillis, int maxCount) {
+    List<ValueQueue> dueQueues = new ArrayList<>();
+    int count = 0;
+    for (ValueQueue queue : queuesWithSuspendedValues) {
+      int firstCount = count;
+      for (; count < maxCount && getFirstSuspensionMillis(queue) <= lastSuspensionMillis; count++) {
+        DelayedValue value = queue.suspendedValues.remove();
+        addValue(
+            queue,
+            new DelayedValue(
+                clockMillis, value.id(), value.attempt(), value.failureCount(), value.value()));
+      }
+      if (count > firstCount) {
+        dueQueues.add(queue);
+      }
+    }
+    queuesWithSuspendedValues.removeIf(queue -> queue.suspendedValues.isEmpty());
+    return dueQueues;
   }
 
   private void countValue(ValueQueue queue, DelayedValue value) {
@@ -128,6 +180,7 @@ public final class DelaySchedule {
     valueCount -= queue.delayedValues.size() + queue.delayedPuts.size();
     unstartedPuts.removeIf(put -> put.queue.equals(queue));
     queues.remove(queue);
+    queuesWithSuspendedValues.remove(queue);
   }
 
   /** Returns a channel whose first delayed value has become due, or null if there is none left. */

@@ -78,6 +78,9 @@ public final class FeedChannels {
     for (DelayedValue delayed : channel.queue.delayedValues) {
       lowestId = Math.min(lowestId, delayed.id());
     }
+    for (DelayedValue suspended : channel.queue.suspendedValues) {
+      lowestId = Math.min(lowestId, suspended.id());
+    }
     for (long heldId : channel.deliveries.copyKeys()) {
       lowestId = Math.min(lowestId, heldId);
     }

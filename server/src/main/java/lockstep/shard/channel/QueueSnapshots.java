@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,8 +34,9 @@ public final class QueueSnapshots {
     snapshot.addLazily(
         VALUE_CODEC,
         () -> returnedValues.stream().sorted(Comparator.comparingLong(BufferedValue::id)).toList());
-    for (Collection<DelayedValue> heap : List.of(queue.delayedValues, queue.delayedPuts)) {
-      List<DelayedValue> delayedValues = new ArrayList<>(heap);
+    List<DelayedValue> givenBackValues = new ArrayList<>(queue.delayedValues);
+    givenBackValues.addAll(queue.suspendedValues);
+    for (List<DelayedValue> delayedValues : List.of(givenBackValues, new ArrayList<>(queue.delayedPuts))) {
       snapshot.addLazily(
           DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
     }

@@ -41,9 +41,12 @@ public final class ValueQueue {
 
   /**
    * Values that were given back with a delay, and are never dropped. Only {@link DelaySchedule}
-   * changes this and the next four fields.
+   * changes this and the next five fields.
    */
   final PriorityQueue<DelayedValue> delayedValues = new PriorityQueue<>(1, DelayedValue.ORDER);
+
+  /** Values that wait for {@link DelaySchedule#resumeValues}, which makes them delayed values. */
+  final PriorityQueue<DelayedValue> suspendedValues = new PriorityQueue<>(1, DelayedValue.ORDER);
 
   /** Values that were put with a delay, and have not joined the queue. */
   final PriorityQueue<DelayedValue> delayedPuts = new PriorityQueue<>(1, DelayedValue.ORDER);
@@ -110,7 +113,7 @@ public final class ValueQueue {
   }
 
   int countDelayedValues() {
-    return delayedValues.size() + delayedPuts.size() + unstartedPutCount;
+    return delayedValues.size() + suspendedValues.size() + delayedPuts.size() + unstartedPutCount;
   }
 
   boolean hasBacklog() {
@@ -281,6 +284,19 @@ public final class ValueQueue {
     returnedValues.add(
         new BufferedValue(
             deliveryId.valueId(), deliveryId.attempt(), failureCount, delivery.value()));
+  }
+
+  /** Withholds the value of {@code delivery}, with its delivery count, until it is resumed. */
+  void suspendValue(DeliveredValue delivery, DelaySchedule schedule) {
+    DeliveryId deliveryId = delivery.id();
+    schedule.addValue(
+        this,
+        new DelayedValue(
+            DelaySchedule.SUSPENSION_OFFSET + schedule.getClockMillis(),
+            deliveryId.valueId(),
+            deliveryId.attempt(),
+            delivery.deliveryCount() - 1,
+            delivery.value()));
   }
 
   /** Withholds the value of {@code delivery} for {@code delayMillis}. */

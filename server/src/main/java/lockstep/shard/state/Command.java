@@ -198,6 +198,15 @@ public sealed interface Command {
     }
   }
 
+  /** Makes up to {@code maxCount} values due that were suspended by {@code lastSuspensionMillis}. */
+  @Tag(102)
+  record ResumeValues(long lastSuspensionMillis, int maxCount) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.channels.resumeValues(lastSuspensionMillis, maxCount);
+    }
+  }
+
   /**
    * Sets the clock of delays and TTLs, which only moves forward.
    *

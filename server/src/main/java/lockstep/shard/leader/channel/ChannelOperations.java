@@ -204,7 +204,13 @@ public final class ChannelOperations implements ChannelListener {
         && topics.tryRunOperation(sessionId, sequence, operation)) {
       return;
     }
-    term.appendCommand(new Command.UseChannel(sessionId, sequence, removeGrowth(operation)));
+    term.appendCommand(
+        new Command.UseChannel(
+            sessionId,
+            sequence,
+            operation instanceof Operation.Postpone postpone
+                ? delayTimer.outageDelays.extendDelay(postpone)
+                : removeGrowth(operation)));
   }
 
   /**

@@ -20,6 +20,8 @@ public final class DelayTimer {
   /** The same while values are buffered, so that a failover does not reset their age. */
   private static final long BACKLOG_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  final OutageDelays outageDelays;
+
   private final Term term;
   private final ChannelTable channelTable;
   private final DelaySchedule schedule;
@@ -38,6 +40,7 @@ public final class DelayTimer {
     this.channelTable = channelTable;
     maxPutCount = options.maxBatchSize();
     schedule = channelTable.delays;
+    outageDelays = new OutageDelays(term, schedule);
     arrivalTimes = channelTable.arrivalTimes;
     lastArrivalId = arrivalTimes.isEmpty() ? 0 : channelTable.getLastId();
     startMillis = Math.max(schedule.getClockMillis(), arrivalTimes.getLastStartMillis());
@@ -91,9 +94,10 @@ public final class DelayTimer {
       scheduleReading();
     }
 
-    if (schedule.hasRunningDelay()) {
+    if (schedule.hasRunningDelay() || schedule.hasSuspendedValues()) {
       keepClockRunning(schedule.getNextDueMillis());
     }
+    outageDelays.handleTick(getNowMillis());
   }
 
   /** Logs the current time if it has reached {@code dueMillis}, or if the last reading is old. */
