@@ -23,6 +23,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
+import lockstep.shard.move.MovedKeys;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.Execution;
@@ -51,11 +52,7 @@ public final class SequencingChecker {
   /** The restart of a link sends these again. */
   private final Set<Move> sentReturns = new HashSet<>();
 
-  /** The shards that have given a key away, which aborts the attempts that wait for it there. */
-  private final Set<Integer> movingShards = new HashSet<>();
-
-  /** The attempts that other shards have aborted. */
-  private final Set<Long> abortedAttemptIds = new HashSet<>();
+  private final Set<AttemptKey> abortedAttempts = new HashSet<>();
 
   /** The position of each undelayed put of a transaction. A workload's values are distinct. */
   private final Map<ByteBuffer, Long> putPositions = new HashMap<>();
@@ -127,10 +124,8 @@ public final class SequencingChecker {
       grants.put(new AttemptKey(grant.coordinator(), proposal.attemptId()), proposal);
     } else if (command instanceof Command.Withdraw withdraw) {
       grants.remove(new AttemptKey(withdraw.coordinator(), withdraw.attemptId()));
-    } else if (command instanceof Command.MoveOut || command instanceof Command.MoveBack) {
-      movingShards.add(shard);
-    } else if (command instanceof Command.Abort abort && !movingShards.contains(shard)) {
-      abortedAttemptIds.add(abort.attemptId());
+    } else if (command instanceof Command.Abort abort) {
+      abortedAttempts.add(new AttemptKey(shard, abort.attemptId()));
     } else if (command instanceof Command.Execute execute) {
       readExecution(shard, execute);
     } else if (command instanceof Command.Receive receive) {
@@ -269,11 +264,12 @@ public final class SequencingChecker {
   }
 
   /**
-   * Checks a run in which nothing failed and no key was discovered, whatever its conflicts. Only a
-   * move excuses an abort, or one of the {@code rerouteCount} changes of coordinator.
+   * Checks a run in which nothing failed and no key was discovered, whatever its conflicts. An
+   * abort needs a participant's report of a moved key, or one of the {@code rerouteCount} changes
+   * of coordinator.
    */
   public void checkNoAborts(LongPredicate hasMetMovedKey, int rerouteCount) {
-    long abortCount = abortedAttemptIds.stream().filter(id -> !hasMetMovedKey.test(id)).count();
+    long abortCount = abortedAttempts.stream().filter(key -> !hasMetMovedKey.test(key.attemptId())).count();
     require(abortCount <= rerouteCount, "no aborts", "attempts were aborted", abortCount);
   }
 
@@ -286,7 +282,7 @@ public final class SequencingChecker {
         (key, execute) ->
             require(
                 !execute.execution().localEffects().writes().isEmpty()
-                    || execute.execution().parts().stream().anyMatch(Execution.Part::hasChannelPuts)
+                    || (key.coordinator() < MovedKeys.MAX_POOL_COUNT && execute.execution().parts().stream().anyMatch(Execution.Part::hasChannelPuts))
                     || !execute.execution().localEffects().puts().isEmpty(),
                 "own shards",
                 "ran on shard " + key.coordinator(),

@@ -117,6 +117,7 @@ class RedirectTest {
       assertThat(requests).singleElement().matches(request -> request.shard() != neededShard);
       refuseRequest(requests.get(0));
     }
+    assertThat(handler.events).isEmpty();
   }
 
   @Test
