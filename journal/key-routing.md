@@ -54,7 +54,7 @@ In one profile of dispatch, counting took 1.1% of the servers' CPU, lookups in t
 
 The collapse at 30,000/s does not need the pool. Those runs had all processes unpinned on one machine, and 600 to 850 µs of server CPU per finished task. 0.3.0 was not run that way.
 One cause shows in the code: a task that needed a lost shard dropped all its keys, and the channel's shard then coordinated one discovery after another, again for each redelivery.
-It now keeps its healthy keys, and is refused after one run at its origin. **The table predates that change, whose effect is not measured.** Handlers that wait for writes already sent are the other suspect.
+It now keeps its healthy keys, and is refused after one run at its origin. The table predates that change, and the [suspension of retries](outage-retries.md).
 
 ## Names that a call does not use
 
