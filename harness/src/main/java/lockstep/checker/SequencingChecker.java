@@ -269,7 +269,8 @@ public final class SequencingChecker {
    * of coordinator.
    */
   public void checkNoAborts(LongPredicate hasMetMovedKey, int rerouteCount) {
-    long abortCount = abortedAttempts.stream().filter(key -> !hasMetMovedKey.test(key.attemptId())).count();
+    long abortCount =
+        abortedAttempts.stream().filter(key -> !hasMetMovedKey.test(key.attemptId())).count();
     require(abortCount <= rerouteCount, "no aborts", "attempts were aborted", abortCount);
   }
 
@@ -282,7 +283,9 @@ public final class SequencingChecker {
         (key, execute) ->
             require(
                 !execute.execution().localEffects().writes().isEmpty()
-                    || (key.coordinator() < MovedKeys.MAX_POOL_COUNT && execute.execution().parts().stream().anyMatch(Execution.Part::hasChannelPuts))
+                    || (key.coordinator() < MovedKeys.MAX_POOL_COUNT
+                        && execute.execution().parts().stream()
+                            .anyMatch(Execution.Part::hasChannelPuts))
                     || !execute.execution().localEffects().puts().isEmpty(),
                 "own shards",
                 "ran on shard " + key.coordinator(),

@@ -20,7 +20,7 @@ class DispatchCostTest {
           assertCost(softly, report, "client messages", 3.75);
           assertCost(softly, report, "link messages", 6.8);
           assertCost(softly, report, "logged commands", 9.2);
-          assertCost(softly, report, "log entries", 2.3);
+          assertCost(softly, report, "log entries", 1.95);
           assertCost(softly, report, "log bytes", 615);
         });
   }

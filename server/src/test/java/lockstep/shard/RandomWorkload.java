@@ -215,7 +215,12 @@ final class RandomWorkload {
                 task.worker(),
                 task.worker().send(new Operation.Ack(id)),
                 result -> recordIfDone(result, processedTasks, value));
-        case 1 -> task.worker().send(id.valueId() % 2 == 0 ? new Operation.Nack(id, true) : new Operation.Postpone(id, 0));
+        case 1 ->
+            task.worker()
+                .send(
+                    id.valueId() % 2 == 0
+                        ? new Operation.Nack(id, true)
+                        : new Operation.Postpone(id, 0));
         default -> startTransaction(task);
       }
     } while (random.nextInt(3) == 0);

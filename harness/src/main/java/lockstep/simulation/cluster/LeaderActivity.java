@@ -31,8 +31,8 @@ public final class LeaderActivity {
   }
 
   /**
-   * Returns how often a transaction has left its origin for another coordinator, or left that for
-   * a busy or moved key. A repetition on one coordinator does not count.
+   * Returns how often a transaction has left its origin for another coordinator, or left that for a
+   * busy or moved key. A repetition on one coordinator does not count.
    */
   public int getRerouteCount() {
     return reroutedDispatches.size();

@@ -169,7 +169,8 @@ public final class ContentionCommand implements Callable<Integer> {
                     (long) (commitMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND)
                 : ContentionRun.Delays.createForHop(
                     (long) (hopMillis * MILLISECOND), inputCpuNanos, cycleMicros * MICROSECOND),
-            new ContentionRun.Size(serverCount, shardCount, clientCount, maxInFlightCount, concurrency),
+            new ContentionRun.Size(
+                serverCount, shardCount, clientCount, maxInFlightCount, concurrency),
             isChecked);
     List<ContentionRun.Window> windows = new ArrayList<>();
     if (majorityLossSecond > 0) {
@@ -236,7 +237,9 @@ public final class ContentionCommand implements Callable<Integer> {
         "While shards %s had no majority, in percent:%n  %-16s %8.1f%n  %-16s %8.1f  of the others%n",
         outage.shardIds,
         "needed one",
-        100.0 * outage.dependentCount / Math.max(1, outage.dependentCount + outage.independentCount),
+        100.0
+            * outage.dependentCount
+            / Math.max(1, outage.dependentCount + outage.independentCount),
         "within 1 s",
         100.0 * outage.timelyCount / Math.max(1, outage.independentCount));
   }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ContentionRun {
   /** The size of the cluster and of its load. */
-  record Size(int serverCount, int shardCount, int clientCount, int maxInFlightCount, int concurrency) {}
+  record Size(
+      int serverCount, int shardCount, int clientCount, int maxInFlightCount, int concurrency) {}
 
   /** The delays of the hardware, in nanoseconds. {@code inputCpu} is per message to a leader. */
   record Delays(long minHop, long maxHop, long maxSync, long inputCpu, long cycle) {
@@ -255,15 +256,17 @@ final class ContentionRun {
     TaskDriver.Task task = driver.drawTask();
     ShardOutage tally = outage != null && outage.recordSubmission(task.keys()) ? outage : null;
     backlog.add(
-        () -> driver.startTask(task,
-            () -> {
-              if (tally != null) {
-                tally.recordIndependentLatency(scheduler.getTime() - startTime);
-              }
-              completedCount++;
-              startTransactions();
-              latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);
-            }));
+        () ->
+            driver.startTask(
+                task,
+                () -> {
+                  if (tally != null) {
+                    tally.recordIndependentLatency(scheduler.getTime() - startTime);
+                  }
+                  completedCount++;
+                  startTransactions();
+                  latencies.recordValue((scheduler.getTime() - startTime) / MICROSECOND);
+                }));
     startTransactions();
   }
 

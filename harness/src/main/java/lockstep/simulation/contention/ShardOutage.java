@@ -47,7 +47,8 @@ final class ShardOutage {
                 pair ->
                     sparedNames.stream()
                         .noneMatch(
-                            name -> listLostShards(status, pair).contains(name.getShard(shardCount))))
+                            name ->
+                                listLostShards(status, pair).contains(name.getShard(shardCount))))
             .min(Comparator.comparingInt(pair -> listLostShards(status, pair).size()))
             .orElseThrow(
                 () ->

@@ -62,7 +62,11 @@ final class TaskDriver {
   private long taskCount;
 
   TaskDriver(
-      Scheduler scheduler, SplittableRandom random, KeyPattern pattern, List<ClientCore> clients, int concurrency) {
+      Scheduler scheduler,
+      SplittableRandom random,
+      KeyPattern pattern,
+      List<ClientCore> clients,
+      int concurrency) {
     this.concurrency = concurrency;
     this.scheduler = scheduler;
     this.random = random;
@@ -127,7 +131,11 @@ final class TaskDriver {
     List<ObjectName> predictedChannels = pattern == KeyPattern.PUT_LOOP ? List.of() : putChannels;
     submitOperation(
         client,
-        new Operation.Transact(call, keys, handler == null ? List.of() : List.of(handler.deliveryId), predictedChannels),
+        new Operation.Transact(
+            call,
+            keys,
+            handler == null ? List.of() : List.of(handler.deliveryId),
+            predictedChannels),
         handler,
         result -> {
           recordValues(keys, (Result.Returned) result);
@@ -140,7 +148,11 @@ final class TaskDriver {
   }
 
   /** With a {@code handler}, {@code operation} is sent like the {@code dosync} of a consumer. */
-  private void submitOperation(ClientCore client, Operation operation, Worker.@Nullable Handler handler, Consumer<Result> onResult) {
+  private void submitOperation(
+      ClientCore client,
+      Operation operation,
+      Worker.@Nullable Handler handler,
+      Consumer<Result> onResult) {
     var unused =
         client.submit(
             operation,

@@ -232,7 +232,9 @@ final class TopicActions {
             case 0 -> submitOperation(new Operation.Nack(id, true), result -> onEnd.run());
             case 1 ->
                 submitOperation(
-                    id.valueId() % 2 == 0 ? new Operation.DelayedNack(id, scheduler.getRandom().nextInt(500)) : new Operation.Postpone(id, scheduler.getRandom().nextInt(500)),
+                    id.valueId() % 2 == 0
+                        ? new Operation.DelayedNack(id, scheduler.getRandom().nextInt(500))
+                        : new Operation.Postpone(id, scheduler.getRandom().nextInt(500)),
                     result -> onEnd.run());
             case 2, 3, 4 -> {
               Key counter = topic.getCounter(0);

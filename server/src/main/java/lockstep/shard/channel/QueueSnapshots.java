@@ -36,7 +36,8 @@ public final class QueueSnapshots {
         () -> returnedValues.stream().sorted(Comparator.comparingLong(BufferedValue::id)).toList());
     List<DelayedValue> givenBackValues = new ArrayList<>(queue.delayedValues);
     givenBackValues.addAll(queue.suspendedValues);
-    for (List<DelayedValue> delayedValues : List.of(givenBackValues, new ArrayList<>(queue.delayedPuts))) {
+    for (List<DelayedValue> delayedValues :
+        List.of(givenBackValues, new ArrayList<>(queue.delayedPuts))) {
       snapshot.addLazily(
           DELAYED_CODEC, () -> delayedValues.stream().sorted(DelayedValue.ORDER).toList());
     }

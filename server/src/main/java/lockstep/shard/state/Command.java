@@ -198,7 +198,9 @@ public sealed interface Command {
     }
   }
 
-  /** Makes up to {@code maxCount} values due that were suspended by {@code lastSuspensionMillis}. */
+  /**
+   * Makes up to {@code maxCount} values due that were suspended by {@code lastSuspensionMillis}.
+   */
   @Tag(102)
   record ResumeValues(long lastSuspensionMillis, int maxCount) implements Command {
     @Override
