@@ -17,6 +17,7 @@ import lockstep.protocol.TopicSettings;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopicTest {
   private static final int WINDOW_BYTES = 2000;
@@ -127,6 +128,60 @@ class TopicTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(getStatistics().bufferedValueCount()).isZero();
     assertThat(drainFeed()).isEqualTo(99);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a wait for a notice loads a value into each window, whatever its size",
+      withExceptions = AssertionError.class)
+  void aWaitForANoticeLoadsNoValueThatExceedsTheWindow() {
+    createTopic(0, TopicSettings.UNLIMITED_BYTES);
+    client.put(TopicName.createKeyName(TOPIC.toObjectName(), 1), "x".repeat(10 * WINDOW_BYTES));
+    settle();
+    client.send(new Operation.AwaitNotice(feed));
+    settle();
+    assertThat(getStatistics().bufferedValueCount()).isZero();
+  }
+
+  @Test
+  void statisticsAndASeekFollowATransactionThatHasReturned() {
+    createTopic(TopicSettings.DEFAULT_RETENTION_MILLIS, TopicSettings.UNLIMITED_BYTES);
+    long statistics = sendAfterTransaction(new Operation.GetStatistics(feed));
+    assertThat(((Result.Statistics) client.results.get(statistics)).statistics().bufferedCount())
+        .isEqualTo(1);
+    sendAfterTransaction(new Operation.UseTopic(feed, new TopicRequest.Seek(TopicRequest.LATEST)));
+    assertThat(drainFeed()).isZero();
+  }
+
+  @Test
+  void aPollFollowsATransactionThatHasReturned() {
+    createTopic(TopicSettings.DEFAULT_RETENTION_MILLIS, TopicSettings.UNLIMITED_BYTES);
+    long poll = sendAfterTransaction(new Operation.Poll(feed));
+    assertThat(client.results.get(poll)).isInstanceOf(Result.Taken.class);
+  }
+
+  /** Sends {@code operation} after a transaction's reply, and before its put reaches the topic. */
+  private long sendAfterTransaction(Operation operation) {
+    ObjectName key = fixture.createName("key", 1 - SHARD);
+    ObjectName target = TopicName.createKeyName(TOPIC.toObjectName(), 1);
+    TestClient coordinator = fixture.connect(1 - SHARD);
+    fixture.holdMessages(
+        envelope ->
+            envelope.target() == SHARD && !(envelope.message() instanceof LinkMessage.Propose));
+    long transaction =
+        coordinator.transact(
+            List.of(key),
+            List.of(),
+            List.of(target),
+            run -> run.append(key, "a") + run.put(target, "value"));
+    fixture.settle();
+    assertThat(coordinator.getReturned(transaction)).endsWith("true");
+    long sequence = client.send(operation);
+    settle();
+    assertThat(client.results).doesNotContainKey(sequence);
+    fixture.releaseMessages();
+    settle();
+    return sequence;
   }
 
   @Test

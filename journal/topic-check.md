@@ -1,0 +1,31 @@
+# Topics under faults
+
+A model that wrote none of the code checked the rules of [topics](../docs/topics.md) on three server processes, with heaps of 256 to 512 MiB and `failure-timeout-ms=1000`.
+Servers and clients shared 3 cores of an overloaded machine, and ran with the C1 compiler only, so the rates are no benchmark. Each figure is from one run.
+
+## What held
+
+| Check | Result |
+|---|---|
+| 12 threads of 3 clients put in transactions on shared keys (captured, handle and computed), and 8 alternate plain and transactional puts. Faults: two kills, two freezes, an emptied disk, a closed taker, and a kill of all servers without host markers | In runs of 27,900 and 111,162 values, four subscriptions (transactional, `consume`, `alts!` with `nack!`, and stopped) got each value once and in key order. No two handlers of one key overlapped, and no producer got an error |
+| Pipelined plain puts on keys that other clients' transactions hold, with a freeze and a kill | 45,566 values in order |
+| 867 MiB on heaps of 256 MiB, with a stopped subscriber, a blocked key and a rebuild | No error before the budget. Its refusal named the subscription, other writes continued, and puts resumed after the catch-up of 25,321 values in 38 s |
+| `disk-quota`, `adopt`, backup and restore with a held value, a killed taker process | No value lost or repeated |
+| `force` from one replica with a deleted file | `:lockstep/lagged` with 2,088, and the other 3,912 of 6,000 after `seek!` |
+| Equal keys of different classes, `seek!`, `unsubscribe!`, retention, dead letters, bad options | As documented |
+
+## What failed
+
+| Finding | Cause | Change |
+|---|---|---|
+| One take left all servers short of heap for good, and shards lost replicas (128 partitions of 1 MB values) | A window was never freed. Each subscriber that stopped with a backlog also kept up to 8 MiB | An idle window drops the values after its last delivery, and reads them again. The shortage now ends, but still occurs during the catch-up: a known issue |
+| With truncated files, a backup failed all 8 attempts, and a subscriber got 6,132 of 12,000 values in 60 s | A read repaired only the 256 KiB that it met, and a backup restarted at each damaged block | A repair continues through its file and starts a scrub, and a backup waits for it. With other damage on each of three servers, the backup took 56 s and one restart |
+| Handled, missed and retained values added up to 10,001 of 10,000 | A transaction that had claimed its delivery committed after `:max-bytes` had deleted the window | Its acknowledgement lowers the count |
+| `get-stats` after a seek to an instant reported 6,000 for 3,000 | The seek had found only the segment | Statistics wait for it |
+| `force` said "nothing to force" for a block that no replica had | It recovers only shards without a majority | The manual was corrected; a known issue |
+
+The first idea for idle windows needed no new state: every value from the head of the channel's queue on is undelivered. With few keys that queue is empty,
+because all values are blocked or were unblocked, so a window records its highest delivered id instead. 64 simulator seeds passed with an idle timeout of 0.
+
+A missing file on a follower is still found only when the scrub reaches it, and `status` says `healthy` until then.
+Not tried: the rate targets, partitions of the network, a real power loss, a lost shard beside live ones, and transactions written in Java.
