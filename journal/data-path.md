@@ -1,6 +1,6 @@
 # Gateways and cycles
 
-**Partly replaced.** A [pool of threads](loop-pool.md) has replaced the server's fixed threads, its pacing and its spinning.
+**Replaced in part.** A [pool of threads](loop-pool.md) has replaced the server's fixed threads, its pacing and its spinning.
 
 ## Problem
 

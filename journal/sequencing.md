@@ -1,5 +1,7 @@
 # Sequencing transactions
 
+**Replaced in part.** [Pools](key-routing.md) have replaced the choice of coordinators for busy keys, and keys now [move](key-moves.md). The order of transactions stays.
+
 ## Problem
 
 The lock protocol (last commit 4e46cdf; see [hot keys](hot-keys.md)) had four faults that tuning could not remove.

@@ -1,5 +1,7 @@
 # The cost of a transaction on the servers
 
+**Replaced in part.** Keys no longer follow a heavier key: they [move to a pool](key-routing.md). [A later entry](link-cost.md) continues the other measurements.
+
 ## Problem
 
 A dispatch task cost 205 to 240 µs on three servers, against a target of 150. In a profile at 30,000/s with 400 clients, handling the messages between

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every release so far needed a full stop and had no way back. Upgrades without a stop are planned, and they need a few things
+Every release so far needed a full stop and had no way back. Upgrades without a stop need a few things
 that must already be true of the release that they start from. [docs/upgrades.md](../docs/upgrades.md) describes the result.
 
 ## Decision

@@ -15,7 +15,6 @@ public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int offset;
-  private int listElementCount;
   private int maxListLength = Integer.MAX_VALUE;
 
   public WireReader(byte[] buffer) {
@@ -135,17 +134,11 @@ public final class WireReader {
     maxListLength = length;
   }
 
-  /** Returns the sum of the lengths of the lists that have been read. */
-  public int getListElementCount() {
-    return listElementCount;
-  }
-
   int readListLength() {
     int length = readLength();
     if (length > maxListLength) {
       throw createListLengthException(length);
     }
-    listElementCount += length;
     return length;
   }
 

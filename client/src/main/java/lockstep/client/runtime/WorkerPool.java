@@ -101,10 +101,6 @@ public final class WorkerPool implements Executor {
     return activeCount >= maxActiveCount;
   }
 
-  int getMaxActiveCount() {
-    return maxActiveCount;
-  }
-
   void setMaxActiveCount(int count) {
     maxActiveCount = count;
     wakeNeededWorkers();
