@@ -50,6 +50,20 @@ public final class RequestRun {
     return message;
   }
 
+  /**
+   * Returns whether {@code request} was read last, and {@code packet} continues with its successor,
+   * whose payload is complete and shorter than 128 bytes.
+   */
+  @SuppressWarnings("ReferenceEquality") // An equal request can be a copy from another packet.
+  public boolean hasSmallSuccessor(ClientMessage.Request request, WireReader packet) {
+    if (request != previous || packet.peekByte(0) != SUCCESSOR_TAG) {
+      return false;
+    }
+    // A length below 128 is a varint of one byte.
+    int length = packet.peekByte(1);
+    return length < 128 && 2 + Math.max(0, length) <= packet.getRemainingBytes();
+  }
+
   /** Returns the payload for which {@link #createSuccessor} gives {@code next}, or null. */
   private static byte @Nullable [] findSuccessorPayload(
       ClientMessage.Request first, ClientMessage.Request next) {

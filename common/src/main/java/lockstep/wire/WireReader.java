@@ -73,6 +73,13 @@ public final class WireReader {
     return isExpected;
   }
 
+  /**
+   * Returns the unsigned byte that follows the next {@code index} bytes, or -1 if there is none.
+   */
+  public int peekByte(int index) {
+    return index < limit - offset ? buffer[offset + index] & 0xff : -1;
+  }
+
   public boolean readBoolean() {
     int value = readByte();
     if (value > 1) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -86,6 +87,36 @@ class MessageRunsTest {
 
   private static <T> List<String> encodeEach(Class<T> type, List<? extends T> messages) {
     return messages.stream().map(Codec.of(type)::encode).map(HexFormat.of()::formatHex).toList();
+  }
+
+  private static ClientMessage.Request createSwap(long sequence, int payloadBytes) {
+    Call call = new Call(null, new byte[payloadBytes]);
+    Operation swap = new Operation.Transact(call, List.of(CHANNEL), List.of(), List.of(), true);
+    return new ClientMessage.Request(1, 1, sequence, 1, 0, 1, 1, false, swap);
+  }
+
+  private static boolean hasSmallSuccessor(ClientMessage.Request next, int truncatedBytes) {
+    WireWriter writer = new WireWriter();
+    RequestRun encoder = new RequestRun();
+    encoder.write(writer, createSwap(1, 1));
+    encoder.write(writer, next);
+    WireReader packet =
+        new WireReader(Arrays.copyOf(writer.toByteArray(), writer.size() - truncatedBytes));
+    RequestRun decoder = new RequestRun();
+    ClientMessage.Request first = (ClientMessage.Request) decoder.read(packet, 1);
+    assertThat(decoder.hasSmallSuccessor(createSwap(1, 1), packet)).isFalse();
+    return decoder.hasSmallSuccessor(first, packet);
+  }
+
+  @Test
+  void smallSuccessorIsCompleteAndShorterThan128Bytes() {
+    assertThat(hasSmallSuccessor(createSwap(2, 0), 0)).isTrue();
+    assertThat(hasSmallSuccessor(createSwap(2, 127), 0)).isTrue();
+    assertThat(hasSmallSuccessor(createSwap(2, 128), 0)).isFalse();
+    assertThat(hasSmallSuccessor(createSwap(3, 5), 0)).isFalse();
+    for (int truncatedBytes = 1; truncatedBytes <= 7; truncatedBytes++) {
+      assertThat(hasSmallSuccessor(createSwap(2, 5), truncatedBytes)).isFalse();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package lockstep.gateway;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.ClientMessage;
@@ -51,6 +52,11 @@ public final class ForwardedClient implements ClientEndpoint {
   /** The waiting messages of another node's client. This node's gateway counts its own. */
   private final MemoryAccount waitingInputs;
 
+  /** The packet whose message is being dispatched, and when its turn started. */
+  private @Nullable Packet currentPacket;
+
+  private long turnStartNanos;
+  private int turnMessageCount;
   private long lastActivityNanos;
   private boolean isRunning;
   private boolean isOpen = true;
@@ -244,31 +250,50 @@ public final class ForwardedClient implements ClientEndpoint {
       return false;
     }
     long startNanos = startWork();
-    int messageCount = 0;
+    currentPacket = packet;
+    turnStartNanos = startNanos;
+    turnMessageCount = 0;
     int putCount = 0;
     boolean isBlocked = false;
     ClientMessage.ShardMessage message;
     while ((message = readMessage(packet)) != null) {
-      messageCount++;
+      turnMessageCount++;
       boolean isPut =
           message instanceof ClientMessage.Request request && request.operation().isPut();
       putCount += isPut ? 1 : 0;
       boolean isClockDue = !isPut || putCount % PUTS_PER_CLOCK_READING == 0;
       isBlocked = !loop.dispatch(this, message);
-      if (isBlocked
-          || !packet.messages().hasRemaining()
-          || !tasks.isEmpty()
-          || output.isOverloaded()
-          || (isClockDue && loop.readClock() - startNanos >= TURN_NANOS)) {
+      if (isBlocked || !packet.messages().hasRemaining() || isTurnOver(isClockDue)) {
         break;
       }
     }
-    finishWork(startNanos, 2 * putCount > messageCount ? PUT_WEIGHT : 1);
+    currentPacket = null;
+    finishWork(startNanos, 2 * putCount > turnMessageCount ? PUT_WEIGHT : 1);
     if (isBlocked) {
       blockedPackets.put(packet.shard(), new ArrayDeque<>());
       loop.runAfterWaitingInputs(packet.shard(), () -> unblockPackets(packet.shard()));
     }
     return !isBlocked && (message == null || !packet.messages().hasRemaining());
+  }
+
+  private boolean isTurnOver(boolean isClockDue) {
+    return !tasks.isEmpty()
+        || output.isOverloaded()
+        || (isClockDue && loop.readClock() - turnStartNanos >= TURN_NANOS);
+  }
+
+  @Override
+  public boolean hasSuccessor(ClientMessage.Request request) {
+    return currentPacket != null
+        && currentPacket.run().hasSmallSuccessor(request, currentPacket.messages())
+        && !isTurnOver(/* isClockDue= */ true);
+  }
+
+  @Override
+  public ClientMessage.Request takeSuccessor() {
+    turnMessageCount++;
+    Packet packet = Objects.requireNonNull(currentPacket);
+    return (ClientMessage.Request) packet.run().read(packet.messages(), packet.shard());
   }
 
   private void unblockPackets(int shard) {

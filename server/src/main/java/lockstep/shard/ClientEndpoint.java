@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import java.util.NoSuchElementException;
 import lockstep.protocol.ClientMessage;
 
 /** One client connection, as a shard's leader sees it. Compared by identity. */
@@ -35,6 +36,19 @@ public interface ClientEndpoint {
 
   /** Runs {@code task} in this client's share of the thread, unless the connection closes first. */
   void execute(Runnable task);
+
+  /**
+   * Returns whether {@code request} is being dispatched, the client's turn continues, and its next
+   * message is a {@linkplain lockstep.protocol.RequestRun#hasSmallSuccessor small successor}.
+   */
+  default boolean hasSuccessor(ClientMessage.Request request) {
+    return false;
+  }
+
+  /** Consumes the message that {@link #hasSuccessor} has found. */
+  default ClientMessage.Request takeSuccessor() {
+    throw new NoSuchElementException("the client has no successor");
+  }
 
   /** Counts values for this client that await a commit; a negative {@code bytes} undoes that. */
   default void addHeldBytes(long bytes) {}

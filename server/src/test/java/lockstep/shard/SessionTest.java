@@ -61,7 +61,7 @@ class SessionTest {
     long startBytes = shard.logBytes;
     client.transact(List.of(key), run -> run.write(key, "x".repeat(300)));
     fixture.settle();
-    assertThat(shard.logBytes - startBytes).isEqualTo(300 + key.getBytes().length + 6);
+    assertThat(shard.logBytes - startBytes).isEqualTo(300 + key.getBytes().length + 7);
   }
 
   @Test

@@ -3,6 +3,7 @@ package lockstep.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,6 +97,18 @@ final class TestClient {
     }
 
     @Override
+    public boolean hasSuccessor(ClientMessage.Request request) {
+      return packet.peek() instanceof ClientMessage.Request next
+          && next.sequence() == request.sequence() + 1;
+    }
+
+    @Override
+    public ClientMessage.Request takeSuccessor() {
+      takenSuccessorCount++;
+      return (ClientMessage.Request) packet.remove();
+    }
+
+    @Override
     public boolean isCongested() {
       return isCongested;
     }
@@ -118,6 +131,7 @@ final class TestClient {
   long sessionId;
   long takerEpoch;
   long lastSequence;
+  int takenSuccessorCount;
 
   // These apply to the next requests and reads.
   long timeoutMillis = ClientMessage.Timed.NO_DEADLINE;
@@ -125,6 +139,8 @@ final class TestClient {
   boolean failsFast;
 
   private final List<WatchPosition> deletionPositions = new ArrayList<>();
+  private final ArrayDeque<ClientMessage.ShardMessage> packet = new ArrayDeque<>();
+  private boolean isFillingPacket;
   private long attachId;
   private long lastReadId;
   private long lastDeliveryNumber;
@@ -137,8 +153,20 @@ final class TestClient {
 
   void sendMessage(ClientMessage.ShardMessage message) {
     TestShard target = fixture.shards.get(shard);
-    if (!target.isDown) {
+    if (isFillingPacket) {
+      packet.add(message);
+    } else if (!target.isDown) {
       target.leader.handleClientMessage(connection, message);
+    }
+  }
+
+  /** Sends the requests of {@code sender}, which may differ only in payload, as one packet. */
+  void sendSuccessors(Runnable sender) {
+    isFillingPacket = true;
+    sender.run();
+    isFillingPacket = false;
+    while (!packet.isEmpty()) {
+      sendMessage(packet.remove());
     }
   }
 

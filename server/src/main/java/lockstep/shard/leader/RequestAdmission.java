@@ -22,6 +22,7 @@ import lockstep.shard.leader.session.RequestSizes;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.session.WaitingMessages;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.transaction.coordinator.SwapRun;
 import lockstep.shard.leader.transaction.origin.OriginLeader;
 import lockstep.shard.leader.watch.WatchOperations;
 import lockstep.shard.leader.watch.WatchStreams;
@@ -245,9 +246,7 @@ final class RequestAdmission {
       gateway.detachSession(session, null);
       return true;
     } else if (sequence == state.getNextSequence()) {
-      if (state.getUnreleasedCount() >= Limits.MAX_UNRELEASED_REQUESTS
-          || state.getRetainedBytes() > Limits.MAX_RETAINED_RESULT_BYTES
-          || term.memory.mustAwaitRelease(state, operation)) {
+      if (!hasRoomForResult(state, operation)) {
         return false;
       } else if (isLate(session, request)) {
         term.rejectRequest(state.getId(), sequence, NOT_APPLIED);
@@ -366,15 +365,54 @@ final class RequestAdmission {
       }
       return false;
     }
+    boolean isNew = sequence == session.session.getNextSequence();
+    long timeoutMillis = computeRunTimeoutMillis(session, request);
     origin.startTransaction(
-        session,
-        sequence,
-        transact,
-        request.failsFast(),
-        computeRunTimeoutMillis(session, request),
-        exchangedBytes);
+        session, sequence, transact, request.failsFast(), timeoutMillis, exchangedBytes, null);
     session.countRunningRequest(sequence, heapBytes, term.context.nanoTime());
+    if (isNew && transact.isOrdered()) {
+      runSuccessors(session, request, timeoutMillis);
+    }
     return true;
+  }
+
+  /**
+   * Runs the requests that follow the ordered call {@code first} and differ from it only in their
+   * payloads, if it has returned. Its admission holds for them.
+   */
+  private void runSuccessors(
+      LeaderSession session, ClientMessage.Request first, long timeoutMillis) {
+    ClientEndpoint client = session.client;
+    if (client == null || !client.hasSuccessor(first) || !canAdmitSuccessors(session, first)) {
+      return;
+    }
+    int maxCount = Limits.MAX_UNRELEASED_REQUESTS - session.session.getUnreleasedCount();
+    ObjectName name = ((Operation.Transact) first.operation()).keys().get(0);
+    SwapRun run = new SwapRun(term, session.getId(), name);
+    ClientMessage.Request request = first;
+    for (int count = 0; count < maxCount && run.isOpen() && client.hasSuccessor(request); count++) {
+      request = client.takeSuccessor();
+      Operation.Transact transact = (Operation.Transact) request.operation();
+      origin.startTransaction(
+          session, request.sequence(), transact, request.failsFast(), timeoutMillis, 0, run);
+    }
+    run.appendCommand();
+    session.countRunningRequest(
+        request.sequence(), RequestSizes.estimateHeapBytes(request), term.context.nanoTime());
+  }
+
+  private boolean canAdmitSuccessors(LeaderSession session, ClientMessage.Request first) {
+    return session.session.findResult(first.sequence()) instanceof Result.Returned
+        && session.waitingMessages.isEmpty()
+        && session.abandonedSequences.isEmpty()
+        && hasRoomForResult(session.session, first.operation())
+        && term.findPressure() == null;
+  }
+
+  private boolean hasRoomForResult(Session session, Operation operation) {
+    return session.getUnreleasedCount() < Limits.MAX_UNRELEASED_REQUESTS
+        && session.getRetainedBytes() <= Limits.MAX_RETAINED_RESULT_BYTES
+        && !term.memory.mustAwaitRelease(session, operation);
   }
 
   /**

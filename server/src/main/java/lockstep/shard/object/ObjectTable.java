@@ -1,6 +1,7 @@
 package lockstep.shard.object;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,6 +75,17 @@ public final class ObjectTable {
 
   public void setValue(ObjectName name, byte[] value) {
     applyWrite(new ObjectWrite.SetValue(name, value));
+  }
+
+  /** Sets {@code values} in order. Only the last is stored, unless the writes are observed. */
+  public void setValues(ObjectName name, List<byte[]> values) {
+    int lastIndex = values.size() - 1;
+    boolean isObserved =
+        lastIndex > 0
+            && (watches.isWatched(name) || (observer != null && observer.isObserved(name)));
+    for (int index = isObserved ? 0 : lastIndex; index <= lastIndex; index++) {
+      setValue(name, values.get(index));
+    }
   }
 
   private void storeValue(ObjectName name, byte[] value) {

@@ -19,6 +19,7 @@ import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.PendingRequest;
+import lockstep.shard.session.Session;
 import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.transaction.Execution;
 import lockstep.shard.transaction.Outcome;
@@ -267,14 +268,20 @@ public sealed interface Command {
     }
   }
 
-  /** The short form of a {@link Commit} that sets one value and returns it. */
+  /**
+   * The short form of consecutive {@link Commit}s that each set one object's value and return it.
+   */
   @Tag(20)
-  record Swap(long sessionId, long sequence, ObjectName name, byte[] value) implements Command {
+  record Swap(long sessionId, long firstSequence, ObjectName name, List<byte[]> values)
+      implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.objects.setValue(name, value);
-      state.sessions.completeRequest(
-          state.sessions.getSession(sessionId), sequence, new Result.Returned(value));
+      state.objects.setValues(name, values);
+      Session session = state.sessions.getSession(sessionId);
+      for (int index = 0; index < values.size(); index++) {
+        state.sessions.completeRequest(
+            session, firstSequence + index, new Result.Returned(values.get(index)));
+      }
     }
   }
 

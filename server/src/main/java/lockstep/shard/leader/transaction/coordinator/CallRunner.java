@@ -19,6 +19,7 @@ import lockstep.shard.object.ObjectTable;
 import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.PutKey;
 import lockstep.shard.ordering.RankClock;
+import lockstep.shard.state.Command;
 import lockstep.shard.transaction.ClaimTable;
 import lockstep.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,7 @@ public final class CallRunner {
   /**
    * Completes request {@code sequence} in one step if all it uses is on this shard and free.
    *
+   * @param run the open run of the preceding requests, which this one joins or ends
    * @return null if it did, and otherwise what the call needs beyond {@code footprint}
    */
   public @Nullable Footprint tryRunLocally(
@@ -117,8 +119,10 @@ public final class CallRunner {
       long sequence,
       Operation.Transact operation,
       Footprint footprint,
-      long timeoutMillis) {
+      long timeoutMillis,
+      @Nullable SwapRun run) {
     if (!isLocalAndFree(footprint)) {
+      endRun(run);
       return Footprint.EMPTY;
     }
     Call call = operation.call();
@@ -133,7 +137,14 @@ public final class CallRunner {
             null);
     view.setTimeoutMillis(timeoutMillis);
     view.setUnadmittedPuts(operation.unadmittedPuts());
+    view.setPrecedingRun(run);
     Evaluation evaluation = evaluateCall(call, view);
+    if (evaluation instanceof Evaluation.Completed completed
+        && !view.needsMissingDelivery(evaluation)) {
+      commitLocally(sessionId, sequence, completed, view, run);
+      return null;
+    }
+    endRun(run);
     if (evaluation instanceof Evaluation.Expired) {
       term.rejectRequest(sessionId, sequence, new Result.NotApplied());
       return null;
@@ -142,21 +153,37 @@ public final class CallRunner {
     } else if (evaluation instanceof Evaluation.Failed failed) {
       term.rejectRequest(sessionId, sequence, failed.failure());
       return null;
-    } else if (evaluation instanceof Evaluation.NeedsKeys needs) {
-      return footprint.findAddition(needs.keys(), needs.putChannels());
     }
-    if (!(evaluation instanceof Evaluation.Completed completed)) {
-      return Footprint.EMPTY;
-    }
+    return evaluation instanceof Evaluation.NeedsKeys needs
+        ? footprint.findAddition(needs.keys(), needs.putChannels())
+        : Footprint.EMPTY;
+  }
+
+  private void commitLocally(
+      long sessionId,
+      long sequence,
+      Evaluation.Completed completed,
+      TransactionView view,
+      @Nullable SwapRun run) {
     selector.countLocalRun(view.getUsedKeys(), completed.puts());
     RunEffects effects = new RunEffects(completed, view, term.shard);
-    if (completed.puts().isEmpty()) {
-      term.appendCommand(effects.createCommit(sessionId, sequence));
-      return null;
+    if (!completed.puts().isEmpty()) {
+      endRun(run);
+      RequestId request = new RequestId(term.shard, sessionId, sequence);
+      executeTransaction(term.takeAttemptId(), 0, request, effects, completed, view);
+      return;
     }
-    RequestId request = new RequestId(term.shard, sessionId, sequence);
-    executeTransaction(term.takeAttemptId(), 0, request, effects, completed, view);
-    return null;
+    Command command = effects.createCommit(sessionId, sequence);
+    if (run == null || !run.tryAddCommand(command, completed)) {
+      endRun(run);
+      term.appendCommand(command);
+    }
+  }
+
+  private static void endRun(@Nullable SwapRun run) {
+    if (run != null) {
+      run.appendCommand();
+    }
   }
 
   private boolean isLocalAndFree(Footprint footprint) {

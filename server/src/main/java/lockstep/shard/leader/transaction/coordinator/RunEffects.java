@@ -136,7 +136,7 @@ final class RunEffects {
         && local.writes.size() == 1
         && local.writes.get(0) instanceof ObjectWrite.SetValue write
         && local.acknowledgements.isEmpty()) {
-      return new Command.Swap(sessionId, sequence, write.name(), write.value());
+      return new Command.Swap(sessionId, sequence, write.name(), List.of(write.value()));
     }
     return new Command.Commit(
         sessionId, sequence, new Outcome(local.createEffects(), result, validatorBundle));

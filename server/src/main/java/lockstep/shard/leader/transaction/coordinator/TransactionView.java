@@ -89,6 +89,7 @@ final class TransactionView implements TransactionInput {
   private RemoteObjects.@Nullable Entry availableEntry;
 
   private List<UnadmittedPuts> unadmittedPuts;
+  private @Nullable SwapRun precedingRun;
   private long timeoutMillis = Long.MAX_VALUE;
 
   /** {@code attempt} is null for a transaction that runs on free keys of this shard. */
@@ -123,6 +124,11 @@ final class TransactionView implements TransactionInput {
   /** For a run without an attempt. */
   void setUnadmittedPuts(List<UnadmittedPuts> puts) {
     unadmittedPuts = puts;
+  }
+
+  /** Makes the run see the uncommitted writes of {@code run}. */
+  void setPrecedingRun(@Nullable SwapRun run) {
+    precedingRun = run;
   }
 
   void setTimeoutMillis(long millis) {
@@ -195,8 +201,7 @@ final class TransactionView implements TransactionInput {
       throw new IllegalStateException(
           "the evaluator used key " + name + ", which is not available");
     }
-    StoredObject object =
-        availableEntry == null ? objectTable.findObject(name) : availableEntry.object;
+    StoredObject object = availableEntry == null ? findLocalObject(name) : availableEntry.object;
     lastRead = new KeyRead(name, object, availableEntry, lastRead);
     usedKeys = SmallLists.append(usedKeys, name);
     if (readsByKey != null) {
@@ -208,6 +213,12 @@ final class TransactionView implements TransactionInput {
       }
     }
     return lastRead;
+  }
+
+  private @Nullable StoredObject findLocalObject(ObjectName name) {
+    return precedingRun != null && precedingRun.object != null && name.equals(precedingRun.name)
+        ? precedingRun.object
+        : objectTable.findObject(name);
   }
 
   private @Nullable KeyRead findRead(ObjectName name) {

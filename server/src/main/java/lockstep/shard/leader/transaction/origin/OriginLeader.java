@@ -22,6 +22,7 @@ import lockstep.shard.leader.term.Failures;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.transaction.coordinator.CallRunner;
 import lockstep.shard.leader.transaction.coordinator.CoordinatorLeader;
+import lockstep.shard.leader.transaction.coordinator.SwapRun;
 import lockstep.shard.leader.transaction.origin.TransactionState.Bound;
 import lockstep.shard.leader.transaction.origin.TransactionState.Cause;
 import lockstep.shard.leader.transaction.origin.TransactionState.Ended;
@@ -93,20 +94,25 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     parked = new ParkedTransactions(term, probeResponder, coordinator, waitQueue);
   }
 
-  /** Admits or resumes request {@code sequence}, whose bundle is installed. */
+  /**
+   * Admits or resumes request {@code sequence}, whose bundle is installed. A {@code run} is that of
+   * the preceding requests, none of which may be waiting.
+   */
   public void startTransaction(
       LeaderSession session,
       long sequence,
       Operation.Transact operation,
       boolean failsFast,
       long timeoutMillis,
-      long exchangedBytes) {
+      long exchangedBytes,
+      @Nullable SwapRun run) {
     Footprint footprint = predictions.filterPrediction(operation);
     Footprint addition =
         operation.isOrdered()
                 && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
             ? Footprint.EMPTY
-            : runner.tryRunLocally(session.getId(), sequence, operation, footprint, timeoutMillis);
+            : runner.tryRunLocally(
+                session.getId(), sequence, operation, footprint, timeoutMillis, run);
     if (addition == null) {
       return;
     }
