@@ -38,6 +38,16 @@ The new code also has 16 shards instead of 64 and a cheaper data path, so the ra
 With `--round-trip-ms 5`, single runs kept up with dispatch at 30,000/s (p99 101 ms) and with Zipf transfers at 50,000/s (p99 35 ms). With 4,096 in flight dispatch reached 54,348/s.
 The run with 64,000 could not start that many threads.
 
+`--mode async` with no added round trip, three servers of 2 cores, and the producers and one worker process on 2 more. The machine had a load average of 30 to 100, so these are rough. Each figure is from one run.
+
+| Worker's young generation | 4,096 in flight | 64,000 in flight |
+|---|---|---|
+| 512 MiB, the benchmark's default | 24,700/s; 19,000 to 30,000/s | 13,000/s, still warming up; 18,000 to 27,000/s; 24,000 to 28,000/s |
+| 4 GiB | 39,300/s | 41,900/s |
+
+What grows with the backlog is the worker's garbage collection, from 3% of its samples to 48%, because the tasks in flight survive. On the servers it went from 1% to 5 or 6%.
+The runs with 64,000 were stopped before their audits.
+
 In one profile of dispatch, counting took 1.1% of the servers' CPU, lookups in the table 0.8% and planning 0.4%. A mark in the filter has since removed the map lookup for cold keys, which is not measured.
 
 ## A lost majority

@@ -41,6 +41,9 @@ A refused transaction costs about as much as one that commits: it gets its grant
 
 In the second row the refusals fell from about 780 to 260 a second, which is one per dependent task. The last task finished 0.4 s after the servers restarted, instead of 4.9 s.
 
+At 30,000/s with free computation the shares stayed at 99.4% and 97.3%. In the outage's fourth second, the logged commands per task fell from 11.6 to 8.5 without the pool, and from 16.8 to 10.7 with it.
+With the pool lost, 0.65 attempts per task are still aborted, which is not explained.
+
 One run on real processes, with 7 servers on 8 shared cores, 2,000/s and `--publish captured`, lost one shard, which 12.9% of the tasks needed. Of the others 99.6% took at most 1 s.
 It had 3,686 refusals for 3,714 late tasks. Over half of the servers' CPU time went to the JIT compiler, which may also explain the 600 to 850 µs per task of the first runs.
 
