@@ -31,14 +31,6 @@ public interface Evaluator {
    */
   Evaluation evaluate(Call call, TransactionInput input);
 
-  /** Returns whether {@link #startSpeculation} has threads. */
-  default boolean canSpeculate() {
-    return false;
-  }
-
-  /** Evaluates {@code run} on another thread. */
-  default void startSpeculation(SpeculativeRun run) {}
-
   /**
    * Returns the seed and the clock readings that further runs of this instance of {@code call}
    * repeat, or null if no run has used either.

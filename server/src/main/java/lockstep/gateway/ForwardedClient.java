@@ -1,6 +1,5 @@
 package lockstep.gateway;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -30,17 +29,9 @@ public final class ForwardedClient implements ClientEndpoint {
   /** A put runs no function, so its time is short, and reading the clock is a part of it. */
   private static final int PUTS_PER_CLOCK_READING = 8;
 
-  private static final int MIN_PREPARED_COUNT = 4;
-  private static final int MAX_DECODED_COUNT =
-      Integer.getInteger("lockstep.speculationThreads", 0) > 0 ? 128 : 1;
-
   /** The unhandled {@code messages} of a packet, which cost {@code cost}. */
   private record Packet(
-      int shard, WireReader messages, RequestRun run, ArrayDeque<ClientMessage.ShardMessage> decoded, int cost, long arrivalNanos) {
-    boolean hasRemaining() {
-      return !decoded.isEmpty() || messages.hasRemaining();
-    }
-  }
+      int shard, WireReader messages, RequestRun run, int cost, long arrivalNanos) {}
 
   final ForwardedOutput output;
 
@@ -199,15 +190,14 @@ public final class ForwardedClient implements ClientEndpoint {
     }
     long arrivalNanos = loop.nanoTime();
     RequestRun run = new RequestRun();
-    ArrayDeque<ClientMessage.ShardMessage> decoded = new ArrayDeque<>();
     if (backlog.isEmpty()
         && share.canRunNow()
         && !output.isOverloaded()
-        && dispatchMessages(new Packet(shard, messages, run, decoded, cost, arrivalNanos))) {
+        && dispatchMessages(new Packet(shard, messages, run, cost, arrivalNanos))) {
       output.addHandledCost(shard, cost);
     } else {
       countWaitingInput(cost);
-      backlog.add(new Packet(shard, messages.copyRemainder(), run, decoded, cost, arrivalNanos));
+      backlog.add(new Packet(shard, messages.copyRemainder(), run, cost, arrivalNanos));
     }
     requestTurnForWork();
   }
@@ -273,7 +263,7 @@ public final class ForwardedClient implements ClientEndpoint {
       putCount += isPut ? 1 : 0;
       boolean isClockDue = !isPut || putCount % PUTS_PER_CLOCK_READING == 0;
       isBlocked = !loop.dispatch(this, message);
-      if (isBlocked || !packet.hasRemaining() || isTurnOver(isClockDue)) {
+      if (isBlocked || !packet.messages().hasRemaining() || isTurnOver(isClockDue)) {
         break;
       }
     }
@@ -283,7 +273,7 @@ public final class ForwardedClient implements ClientEndpoint {
       blockedPackets.put(packet.shard(), new ArrayDeque<>());
       loop.runAfterWaitingInputs(packet.shard(), () -> unblockPackets(packet.shard()));
     }
-    return !isBlocked && (message == null || !packet.hasRemaining());
+    return !isBlocked && (message == null || !packet.messages().hasRemaining());
   }
 
   private boolean isTurnOver(boolean isClockDue) {
@@ -317,20 +307,6 @@ public final class ForwardedClient implements ClientEndpoint {
    * Returns null at the end of {@code packet}, and from the client's first malformed message on.
    */
   private ClientMessage.@Nullable ShardMessage readMessage(Packet packet) {
-    if (packet.decoded().isEmpty()) {
-      ClientMessage.ShardMessage message;
-      while (packet.decoded().size() < MAX_DECODED_COUNT
-          && (message = decodeMessage(packet)) != null) {
-        packet.decoded().add(message);
-      }
-      if (packet.decoded().size() >= MIN_PREPARED_COUNT) {
-        loop.prepareMessages(packet.shard(), List.copyOf(packet.decoded()));
-      }
-    }
-    return packet.decoded().poll();
-  }
-
-  private ClientMessage.@Nullable ShardMessage decodeMessage(Packet packet) {
     if (hasSentMalformedMessage || !packet.messages().hasRemaining()) {
       return null;
     }

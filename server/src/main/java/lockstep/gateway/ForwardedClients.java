@@ -1,6 +1,5 @@
 package lockstep.gateway;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -38,9 +37,6 @@ public final class ForwardedClients {
 
     /** Passes {@code message} to its shard. Returns false if it has to wait there. */
     boolean dispatch(ClientEndpoint client, ClientMessage.ShardMessage message);
-
-    /** Announces the next {@code messages} of one client for {@code shard}. */
-    void prepareMessages(int shard, List<ClientMessage.ShardMessage> messages);
 
     /** Runs {@code task} once the messages that wait in {@code shard} are handled or dropped. */
     void runAfterWaitingInputs(int shard, Runnable task);

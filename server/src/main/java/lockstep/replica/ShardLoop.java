@@ -1,6 +1,5 @@
 package lockstep.replica;
 
-import lockstep.replica.leader.Leadership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,14 +101,6 @@ public final class ShardLoop
   public boolean dispatch(ClientEndpoint client, ClientMessage.ShardMessage message) {
     meter.startWork(message.shard());
     return hostsByShard.get(message.shard()).step(client, message);
-  }
-
-  @Override
-  public void prepareMessages(int shard, List<ClientMessage.ShardMessage> messages) {
-    Leadership leadership = hostsByShard.get(shard).getLeadership();
-    if (leadership != null) {
-      leadership.prepareMessages(messages);
-    }
   }
 
   @Override

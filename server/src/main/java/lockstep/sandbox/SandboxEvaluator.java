@@ -1,6 +1,5 @@
 package lockstep.sandbox;
 
-import lockstep.evaluation.SpeculativeRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,6 @@ public final class SandboxEvaluator implements Evaluator {
   /** Named as text, since only the isolated class loader may load it. */
   private static final String ISOLATED_EVALUATOR = "lockstep.sandbox.runtime.IsolatedEvaluator";
 
-  private final SpeculationThreads speculationThreads = new SpeculationThreads(this);
   private final StalledCalls stalledCalls = new StalledCalls();
   private final CompletableFuture<Evaluator> isolatedEvaluator;
 
@@ -71,16 +69,6 @@ public final class SandboxEvaluator implements Evaluator {
   @Override
   public void restoreRecordedValues(Call call, RecordedValues values) {
     RunEnvironment.restoreRecordedValues(call.payload(), values);
-  }
-
-  @Override
-  public boolean canSpeculate() {
-    return SpeculationThreads.THREAD_COUNT > 0;
-  }
-
-  @Override
-  public void startSpeculation(SpeculativeRun run) {
-    speculationThreads.addRun(run);
   }
 
   private Evaluator createIsolatedEvaluator(

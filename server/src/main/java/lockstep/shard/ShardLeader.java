@@ -20,12 +20,6 @@ public interface ShardLeader {
   /** Prepares for {@link #handleLinkMessage} on each of {@code inputs}. It changes no state. */
   void prefetchState(List<LinkInput> inputs);
 
-  /** Follows the last message of the inputs of {@link #prefetchState}. */
-  default void finishLinkBatch() {}
-
-  /** Prepares for {@link #handleClientMessage} on each of {@code messages}. */
-  default void prepareMessages(List<ClientMessage.ShardMessage> messages) {}
-
   /** Reports that {@code shard} has a new leader, or that messages to it may have been lost. */
   void handleLinkReset(int shard);
 

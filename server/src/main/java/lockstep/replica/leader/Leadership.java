@@ -149,12 +149,6 @@ public final class Leadership implements LeaderContext {
     return waitingInputs.isEmpty();
   }
 
-  public void prepareMessages(List<ShardMessage> messages) {
-    if (!mustWait()) {
-      shardLeader.prepareMessages(messages);
-    }
-  }
-
   /** Collects the messages in {@code body}, for {@link #stepLinkMessages}. */
   public void receiveLinkMessages(WireReader body) {
     while (body.hasRemaining()) {
@@ -184,7 +178,6 @@ public final class Leadership implements LeaderContext {
       }
       step(input.source(), input.message());
     }
-    step(shardLeader::finishLinkBatch);
     context.readClock();
   }
 

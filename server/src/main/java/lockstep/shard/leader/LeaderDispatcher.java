@@ -1,6 +1,5 @@
 package lockstep.shard.leader;
 
-import lockstep.protocol.Operation;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluator;
@@ -77,7 +76,6 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ExpiryTimer expiryTimer;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
-  private final CallRunner runner;
   private final CoordinatorLeader coordinator;
   private final OriginLeader origin;
   private final ParticipantLeader participant;
@@ -151,7 +149,7 @@ public final class LeaderDispatcher implements ShardLeader {
     remoteObjects = new RemoteObjects(state.shardCount, transport, term.memory.grantedValues);
     withheldResults = new WithheldResults(term, state.heldPuts, state.coordinator, gateway);
     Sequencer sequencer = new Sequencer(term, transport, clock, scheduler, remoteObjects);
-    runner =
+    CallRunner runner =
         new CallRunner(
             term,
             state.objects,
@@ -256,27 +254,6 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public void prefetchState(List<LinkInput> inputs) {
     prefetch.loadState(inputs);
-    coordinator.startLinkBatch();
-  }
-
-  @Override
-  public void finishLinkBatch() {
-    coordinator.finishLinkBatch();
-    term.finishInput();
-  }
-
-  @Override
-  public void prepareMessages(List<ClientMessage.ShardMessage> messages) {
-    if (!runner.speculator.isEnabled()) {
-      return;
-    }
-    runner.speculator.startBatch();
-    for (int index = 1; index < messages.size(); index++) {
-      if (messages.get(index) instanceof ClientMessage.Request request
-          && request.operation() instanceof Operation.Transact transact) {
-        runner.speculateLocally(transact);
-      }
-    }
   }
 
   @Override

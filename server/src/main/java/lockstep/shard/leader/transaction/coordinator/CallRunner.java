@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs calls, and commits their outcomes. */
 public final class CallRunner {
-  public final Speculator speculator;
   private final Term term;
   private final ObjectTable objectTable;
   private final ChannelTable channelTable;
@@ -51,7 +50,6 @@ public final class CallRunner {
       RemoteObjects remoteObjects,
       WithheldResults withheldResults) {
     this.term = term;
-    speculator = new Speculator(evaluator);
     this.objectTable = objectTable;
     this.channelTable = channelTable;
     this.claimTable = claimTable;
@@ -87,7 +85,7 @@ public final class CallRunner {
   }
 
   Evaluation evaluateCall(Call call, TransactionView view) {
-    Evaluation evaluation = speculator.evaluateCall(call, view);
+    Evaluation evaluation = evaluator.evaluate(call, view);
     if (!(evaluation instanceof Evaluation.Completed completed)) {
       if (evaluation instanceof Evaluation.Failed) {
         keySampler.observeRun(view.getUsedKeys(), List.of());
@@ -185,20 +183,6 @@ public final class CallRunner {
   private static void endRun(@Nullable SwapRun run) {
     if (run != null) {
       run.appendCommand();
-    }
-  }
-
-  /** Starts the call of {@code operation} on another thread, if it will probably run locally. */
-  public void speculateLocally(Operation.Transact operation) {
-    Footprint footprint = new Footprint(operation.keys(), operation.deliveries(), List.of());
-    if (!operation.isOrdered() && operation.putChannels().isEmpty() && isLocalAndFree(footprint)) {
-      List<DeliveryId> deliveries = operation.listAllDeliveries();
-      speculator.tryStartRun(
-          operation.call(),
-          operation.keys(),
-          deliveries,
-          new TransactionView(
-              term, objectTable, channelTable, scheduler, deliveries, deliveries, null));
     }
   }
 

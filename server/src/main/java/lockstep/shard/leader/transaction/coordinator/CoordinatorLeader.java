@@ -1,6 +1,5 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +35,6 @@ public final class CoordinatorLeader {
    */
   private static final int MAX_REQUEUED_DISCOVERIES = 2;
 
-  private static final int MIN_SPECULATED_COUNT = 4;
   private static final int MAX_BUNDLE_FETCHES = 4;
   private static final int MAX_SLOW_BUNDLES = 256;
 
@@ -52,11 +50,6 @@ public final class CoordinatorLeader {
 
   /** How many calls of each piece of code in a row were slow. */
   private final Map<@Nullable BundleId, Integer> slowCallCounts = new HashMap<>();
-
-  /** The attempts that a batch of link messages has granted, which run at its end. */
-  private final List<Attempt> collectedAttempts = new ArrayList<>();
-
-  private boolean isCollecting;
 
   public CoordinatorLeader(
       Term term,
@@ -178,38 +171,12 @@ public final class CoordinatorLeader {
   /** An attempt without memory aborts, because those that have it may be waiting for its keys. */
   private void continueAfterGrant(Attempt attempt) {
     if (!attempt.needsReservation()) {
-      if (isCollecting && attempt.isGranted() && attempt.footprint.putChannels().isEmpty()) {
-        collectedAttempts.add(attempt);
-      } else {
-        advanceAttempt(attempt, /* hasTurn= */ false);
-      }
+      advanceAttempt(attempt, /* hasTurn= */ false);
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
     } else if (!sequencer.tryRequestValues(attempt)) {
       abortAttempt(attempt, null);
     }
-  }
-
-  public void startLinkBatch() {
-    isCollecting = runner.speculator.isEnabled();
-  }
-
-  /** Starts the collected attempts but the first on other threads, and advances all in order. */
-  public void finishLinkBatch() {
-    isCollecting = false;
-    runner.speculator.startBatch();
-    for (int index = 0; index < collectedAttempts.size(); index++) {
-      Attempt attempt = collectedAttempts.get(index);
-      if (index > 0 && collectedAttempts.size() >= MIN_SPECULATED_COUNT && !attempt.hasEnded) {
-        runner.speculator.tryStartRun(
-            attempt.job.call(),
-            attempt.footprint.keys(),
-            attempt.getCallDeliveries(),
-            runner.createView(attempt));
-      }
-      term.scheduleTask(() -> advanceAttempt(attempt, /* hasTurn= */ false));
-    }
-    collectedAttempts.clear();
   }
 
   public void handleRefused(long attemptId) {
@@ -524,7 +491,6 @@ public final class CoordinatorLeader {
   }
 
   public void handleTick() {
-    runner.speculator.handleTick();
     if (slowCallCounts.size() > MAX_SLOW_BUNDLES) {
       slowCallCounts.clear();
     }
