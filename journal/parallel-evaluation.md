@@ -31,7 +31,7 @@ otherwise evaluates the call itself, with the same seed and clock readings. A ba
 | Zipf transfers, 16 shards | 81.4, 35.2, 60.6 | 24.7, 34.1, 56.6 | 58, 186, 97 | 264, 187, 94 |
 
 **16 shards with serial evaluation are the fastest.** One shard gains 2% to 5% in each pair, for 8% to 18% more CPU time. Three shards may gain 18%, but lost the first pair,
-and stay below 16. The first parallel runs of the last two rows were at a time when the host withheld CPU time. One shard uses a third less CPU time per task than 16, at half the rate.
+and stay below 16. During the first parallel round the host withheld 18 CPU seconds, against 1 to 7 in the others. One shard uses a third less CPU time per task than 16, at half the rate.
 
 We expected 40% with one shard. The cause is not a lack of independent calls: in a run on a busy machine, 56% of all calls were started early and 45% used that outcome,
 and 40% of the calls are swaps of the counter. We did not profile it. The loop still decodes, admits, copies, compares, computes deltas, logs, replies, and serves the channel and the reads,
