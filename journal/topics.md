@@ -9,7 +9,7 @@ a catch-up of 200,000 events/s, at most 25% more server CPU when each dispatch p
 |---|---|---|
 | Where values live | Per partition, a tail of under 64 KiB in the replicated state, and then blocks in append-only segments. The state describes only segments, and sealing is deterministic, so all replicas have the same bytes | Whole immutable files: a tail of megabytes per partition, or tiny files. Keeping the WAL: one slow subscriber would pin every shard's log |
 | When blocks are written | After their entry commits, off the loop. Any valid block is then right, wherever it came from, so replay, transfer and repair are one idempotent append | Writing speculatively and overwriting after a truncation: a peer could not tell which blocks it may serve |
-| Snapshots and the WAL | A snapshot lists its segments, and is published after they are synced. WAL deletion is unchanged. Files are deleted only when the published snapshot omits them | |
+| Snapshots and the WAL | A snapshot lists its segments, and is published after they are synced. A capture that awaits its commit is dropped with its state machine, because the unwritten blocks are too. WAL deletion is unchanged. Files are deleted only when the published snapshot omits them | |
 | Transfers | A fetched snapshot is published only after the missing blocks, newest first. They survive a failed attempt, so the next copies a difference. Raft and the promotion of learners are unchanged | Fetching files after the snapshot: two replacements in a row could lose the last copy |
 | Damage | The block is fetched from a peer; a scrub finds what no reader does | The quarantine: damage in different files of two servers would stop the shard |
 | Subscriptions | A cursor and an ordinary channel, the window. A current subscription shares the tail's arrays and logs nothing. For a lagging one the leader reads the file and logs the values, so applying the log never reads a file | Logging only offsets: each channel operation would have to resolve values lazily, and a new leader would start with empty windows |

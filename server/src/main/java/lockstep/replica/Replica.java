@@ -396,7 +396,6 @@ final class Replica {
   }
 
   void handleTruncation(long firstRemovedIndex) {
-    checkpointer.handleTruncation(firstRemovedIndex);
     if (state.getAppliedIndex() >= firstRemovedIndex) {
       LOGGER.info("shard {}: entries from {} did not commit; reloading", shard, firstRemovedIndex);
       stopLeadership();

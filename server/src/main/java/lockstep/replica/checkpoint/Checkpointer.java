@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces a replica's published snapshot, by writing or by fetching one; never both at once. */
 public final class Checkpointer {
-  private record Capture(LogPrefix prefix, StateMachine.Snapshot snapshot, long startNanos) {}
+  private record Capture(
+      LogPrefix prefix, StateMachine.Snapshot snapshot, long segmentGeneration, long startNanos) {}
 
   private final int shard;
   private final RaftReplica raft;
@@ -61,7 +62,10 @@ public final class Checkpointer {
   public void startWriting(StateMachine machine, long appliedIndex) {
     capture =
         new Capture(
-            raft.getLog().getPrefix(appliedIndex), machine.captureSnapshot(), context.nanoTime());
+            raft.getLog().getPrefix(appliedIndex),
+            machine.captureSnapshot(),
+            segments.getGeneration(),
+            context.nanoTime());
     writeIfCommitted();
   }
 
@@ -94,13 +98,14 @@ public final class Checkpointer {
     }
   }
 
-  public void handleTruncation(long firstRemovedIndex) {
-    if (capture != null && capture.prefix().index() >= firstRemovedIndex) {
+  /**
+   * Drops a capture whose state machine has been discarded, by a truncation or a suspension. Even
+   * if its index commits, its manifest can list blocks that were dropped before they were written.
+   */
+  public void writeIfCommitted() {
+    if (capture != null && capture.segmentGeneration() != segments.getGeneration()) {
       capture = null;
     }
-  }
-
-  public void writeIfCommitted() {
     Capture committed = capture;
     if (committed == null || committed.prefix().index() > raft.getCommitIndex()) {
       return;

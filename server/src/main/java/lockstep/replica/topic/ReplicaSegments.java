@@ -53,6 +53,7 @@ public final class ReplicaSegments {
 
   private boolean isWriting;
   private boolean isDeleting;
+  private long generation;
   private int garbageTicks;
   private long transferEndNanos;
 
@@ -111,6 +112,12 @@ public final class ReplicaSegments {
   /** Follows the end of a state machine. The load of the next one seals its blocks again. */
   public void dropUncommittedBlocks() {
     uncommittedSteps.clear();
+    generation++;
+  }
+
+  /** Returns the number of {@link #dropUncommittedBlocks} calls. */
+  public long getGeneration() {
+    return generation;
   }
 
   /** Implements {@link lockstep.shard.TopicContext#readBlocks}, after {@link #addBlocks}. */

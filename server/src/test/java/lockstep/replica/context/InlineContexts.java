@@ -1,0 +1,113 @@
+package lockstep.replica.context;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import lockstep.cluster.ClusterDescriptor;
+import lockstep.environment.NodeEnvironment;
+import lockstep.environment.NodeLifecycle;
+import lockstep.environment.NodeOptions;
+import lockstep.memory.MemoryBudget;
+import lockstep.peer.PeerDirectory;
+import lockstep.peer.PeerHello;
+import lockstep.shard.StateMachineFactory;
+import lockstep.storage.Disk;
+import lockstep.storage.SegmentStore;
+import lockstep.storage.SnapshotStore;
+import lockstep.storage.WriteAheadLog;
+import lockstep.time.Timeouts;
+import lockstep.transport.EventLoop;
+import lockstep.wire.FormatVersion;
+
+/** Creates replica contexts whose loop and background tasks run on the calling thread. */
+public final class InlineContexts {
+  private InlineContexts() {}
+
+  public static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  /** An argument that the test does not exercise may be null. */
+  public static ReplicaContext createContext(
+      StateMachineFactory factory,
+      WriteAheadLog wal,
+      SnapshotStore snapshots,
+      Disk disk,
+      Executor largeLoadExecutor) {
+    ClusterDescriptor descriptor =
+        new ClusterDescriptor(
+            1,
+            1,
+            1,
+            List.of(new ClusterDescriptor.Founder(0, 1, "")),
+            List.of(),
+            FormatVersion.SUPPORTED.newest());
+    NodeOptions options =
+        new NodeOptions(
+            "test",
+            0,
+            "",
+            null,
+            Timeouts.DEFAULTS,
+            null,
+            0,
+            0,
+            0,
+            0,
+            null,
+            FormatVersion.SUPPORTED);
+    MemoryBudget memory = new MemoryBudget(1L << 30, 100_000_000);
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            null,
+            null,
+            null,
+            1,
+            null,
+            Runnable::run,
+            null,
+            null,
+            null,
+            null,
+            null,
+            memory,
+            new Random(0),
+            factory,
+            null,
+            null);
+    PeerDirectory directory =
+        new PeerDirectory("test", descriptor.version(), new PeerHello.Boot(0, 1, 1, 1), descriptor);
+    NodeServices services =
+        new NodeServices(
+            options,
+            environment,
+            new NodeLifecycle(null, null),
+            directory,
+            null,
+            null,
+            null,
+            null,
+            null,
+            wal,
+            snapshots,
+            new SegmentStore(disk, 1),
+            null,
+            null,
+            null,
+            largeLoadExecutor,
+            Map.of());
+    EventLoop inlineLoop =
+        createProxy(
+            EventLoop.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("execute")) {
+                ((Runnable) arguments[0]).run();
+              }
+              return 0L;
+            });
+    return new ReplicaContext(inlineLoop, services, null, null);
+  }
+}
