@@ -41,7 +41,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | [Timestamp order](transaction-ordering.md), and then [locks](hot-keys.md) | [Sequencing](sequencing.md) |
 | [The first design of `alts!`](alts.md) | [Takes end with an answer](takes-end-with-an-answer.md) |
 | The fixed threads, pacing and spinning of [gateways and cycles](data-path.md) | [Cycles on a pool of threads](loop-pool.md) |
-| Keys that follow a heavier key and learned names, in [sequencing](sequencing.md) and [the cost of transactions](transaction-cost.md) | [Routing to pools](key-routing.md), and [moving keys](key-moves.md) |
+| Keys that follow a heavier key, in [sequencing](sequencing.md) and [the cost of transactions](transaction-cost.md); learned names, in [hot keys](hot-keys.md) | [Routing to pools](key-routing.md), and [moving keys](key-moves.md) |
 | [Pacing each loop](wake-ups.md), and [merging frames on a slow network](slow-networks.md) | [Gateways and cycles](data-path.md) |
 | [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1, and [the figures of 0.3](figures-0.3.md) | [Performance](../docs/performance.md) |
 

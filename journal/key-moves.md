@@ -3,7 +3,7 @@
 **Problem.** With slow commits, a busy key that changes its coordinator costs three commit times per change. The remedy is one owner for related
 busy keys, so a key must move without any effect on programs. This entry covers the replicated part, not the choice of keys.
 
-An executable model had checked moves against claims and backups. The rules for watches, TTLs, scans and `force` were only argued, and most of them changed.
+A model of the protocol had checked moves against claims and backups. The rules for watches, TTLs, scans and `force` were only argued, and most of them changed.
 
 | Subject | First design | Chosen | Why |
 |---|---|---|---|

@@ -3,6 +3,7 @@ package lockstep.checker;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,9 @@ import java.util.TreeMap;
 
 /** Checks the history of a topic whose subscriptions have been drained. */
 public final class TopicChecker {
+  private static final Comparator<TopicHistory.Delivery> BY_VALUE_ID =
+      Comparator.comparingLong(delivery -> delivery.valueId);
+
   private TopicChecker() {}
 
   public static void checkHistory(TopicHistory history) {
@@ -27,8 +31,8 @@ public final class TopicChecker {
       checkContent(history, subscription, deliveriesByValue);
       if (!subscription.isRewound) {
         deliveriesByValue.values().forEach(deliveries -> checkOnce(subscription, deliveries));
-        checkKeys(history, subscription, deliveriesByValue, longestOrders);
       }
+      checkKeys(history, subscription, deliveriesByValue, longestOrders);
     }
   }
 
@@ -41,7 +45,7 @@ public final class TopicChecker {
       TopicHistory.Put put = history.puts.get(value);
       if (put == null
           || put.isNotApplied
-          || (put.clientId >= 0 && put.commitTime < subscription.excludedUntilTime)
+          || hasArrivedBefore(history, put, subscription.excludedUntilTime)
           || put.startTime > subscription.excludedFromTime) {
         throw createViolation(subscription, "got value " + value + ", which it must not have");
       }
@@ -61,6 +65,24 @@ public final class TopicChecker {
     }
   }
 
+  /**
+   * Returns whether {@code put} is known to have reached its partition before {@code time}. That of
+   * a transaction can arrive after the reply, but precedes its deliveries and the later plain puts
+   * with its key.
+   */
+  private static boolean hasArrivedBefore(TopicHistory history, TopicHistory.Put put, long time) {
+    if (put.startTime >= time) {
+      return false;
+    }
+    return (put.clientId >= 0 && put.commitTime < time)
+        || history.subscriptions.stream()
+            .flatMap(subscription -> subscription.deliveries.stream())
+            .anyMatch(delivery -> delivery.value == put.value && delivery.time < time)
+        || history.puts.values().stream()
+            .filter(later -> put.key != 0 && later.key == put.key && later.clientId >= 0)
+            .anyMatch(later -> later.startTime > put.commitTime && later.commitTime < time);
+  }
+
   private static void checkOnce(
       TopicHistory.Subscription subscription, List<TopicHistory.Delivery> deliveries) {
     TopicHistory.Delivery first = deliveries.get(0);
@@ -78,8 +100,8 @@ public final class TopicChecker {
       Map<Integer, List<Long>> longestOrders) {
     Map<Integer, List<TopicHistory.Put>> putsByKey = new TreeMap<>();
     deliveriesByValue.values().stream()
-        .map(deliveries -> deliveries.get(0))
-        .sorted(Comparator.comparingLong(delivery -> delivery.valueId))
+        .map(deliveries -> Collections.min(deliveries, BY_VALUE_ID))
+        .sorted(BY_VALUE_ID)
         .map(delivery -> requireNonNull(history.puts.get(delivery.value)))
         .filter(put -> put.key != 0)
         .forEachOrdered(
@@ -87,22 +109,49 @@ public final class TopicChecker {
     putsByKey.forEach(
         (key, puts) -> {
           checkCommitOrder(subscription, puts);
-          for (int index = 1; index < puts.size(); index++) {
-            long time = requireNonNull(deliveriesByValue.get(puts.get(index).value)).get(0).time;
-            if (requireNonNull(deliveriesByValue.get(puts.get(index - 1).value)).stream()
-                .allMatch(delivery -> delivery.ackStartTime > time)) {
-              throw createViolation(
-                  subscription,
-                  "got " + puts.get(index) + " while its predecessor was not acknowledged");
-            }
-          }
           List<Long> order = puts.stream().map(put -> put.value).toList();
+          if (subscription.missedCount == 0 || !subscription.isRewound) {
+            checkPredecessors(subscription, order, deliveriesByValue);
+          }
           List<Long> other = longestOrders.getOrDefault(key, List.of());
           if (!filterCommon(order, other).equals(filterCommon(other, order))) {
             throw createViolation(subscription, "has " + order + ", and another has " + other);
           }
           longestOrders.put(key, order.size() > other.size() ? order : other);
         });
+  }
+
+  /**
+   * A seek can return to an earlier value of {@code order}. Any other delivery has the next one,
+   * and follows the acknowledgement of its predecessor.
+   */
+  private static void checkPredecessors(
+      TopicHistory.Subscription subscription,
+      List<Long> order,
+      Map<Long, List<TopicHistory.Delivery>> deliveriesByValue) {
+    Map<Long, List<TopicHistory.Delivery>> deliveriesById = new TreeMap<>();
+    Map<Long, Integer> indexesByValue = new HashMap<>();
+    for (long value : order) {
+      indexesByValue.put(value, indexesByValue.size());
+      for (TopicHistory.Delivery delivery : requireNonNull(deliveriesByValue.get(value))) {
+        deliveriesById.computeIfAbsent(delivery.valueId, unused -> new ArrayList<>()).add(delivery);
+      }
+    }
+    int previousIndex = -1;
+    long previousAckStartTime = Long.MIN_VALUE;
+    for (List<TopicHistory.Delivery> deliveries : deliveriesById.values()) {
+      TopicHistory.Delivery first = deliveries.get(0);
+      int index = requireNonNull(indexesByValue.get(first.value));
+      if (index > previousIndex + 1
+          || (index > previousIndex && previousAckStartTime > first.time)) {
+        throw createViolation(
+            subscription,
+            "got value " + first.value + " while its predecessor was not acknowledged");
+      }
+      previousIndex = index;
+      previousAckStartTime =
+          deliveries.stream().mapToLong(delivery -> delivery.ackStartTime).min().orElseThrow();
+    }
   }
 
   private static List<Long> filterCommon(List<Long> values, List<Long> others) {

@@ -44,7 +44,7 @@ public final class TopicHistory {
   public static final class Delivery {
     public final long value;
 
-    /** It increases in the order of a partition, and changes with each seek. */
+    /** It increases in the order of a partition, and with each seek. */
     public final long valueId;
 
     public final long time;
@@ -64,8 +64,8 @@ public final class TopicHistory {
     public final List<Delivery> deliveries = new ArrayList<>();
 
     /**
-     * It gets no plain put that committed before the first, and each put that started after the
-     * second. A transaction's put gets its time only when it reaches its partition.
+     * It gets no put that reached its partition before the first, and each put that started after
+     * the second.
      */
     public long excludedUntilTime;
 
