@@ -32,3 +32,15 @@ The put patterns reproduce what real processes showed: 3.4 votes per transaction
 So a passing case says little about a window that opens many steps after the threads start. Give each window a case that starts just before it.
 
 Two first versions failed for reasons of the test: Lincheck calls `equals` on AssertJ's objects, which throws, and timers that are always due make a paced loop spin.
+
+## Races that Lincheck missed
+
+After [the pool of threads](loop-pool.md) had replaced the paced case, four races were planted. The two Lincheck cases found none, and 10,000 interleavings did not find the first either.
+A third case now enumerates every order of whole tasks, with preemption at each callback. Each row is one or two runs, outside Maven.
+
+| Planted race | Found by |
+|---|---|
+| The flag of the output task is cleared after the cycle | The enumeration |
+| `needsSync` is cleared after the sync is requested | The enumeration. A limit of five chosen tasks missed it, so it has none |
+| `needsSync` is set after the output task is queued | The enumeration |
+| The flag of the read task is cleared after the last poll, with no callback in between | Lincheck, but only since the test's loops call back into their node. The reason is unknown, so a pass of those two cases is weak evidence |

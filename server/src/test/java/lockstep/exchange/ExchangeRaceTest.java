@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,6 +42,54 @@ class ExchangeRaceTest {
     checkInterleavings(node -> {});
   }
 
+  /**
+   * Lincheck samples its interleavings, and misses some. This explores all in which a loop runs
+   * whole tasks during a call of the other to its task queue, its receiver, the gateway or the WAL.
+   */
+  @Test
+  void everyPreemptionAtACallbackLosesNoMessageAndNoSync() {
+    Choices choices = new Choices();
+    do {
+      EchoNode node = new EchoNode();
+      node.sendMessage(1);
+      node.networkLoop.runTask();
+      node.networkLoop.execute(() -> node.sendMessage(2));
+      node.onCallback = () -> node.runChosenTasks(choices);
+      node.runChosenTasks(choices);
+      node.runUntilIdle();
+      assertEquals(List.of(1, 2), node.replies, choices::toString);
+      assertEquals(2, node.syncedCount, choices::toString);
+    } while (choices.advance());
+  }
+
+  /** Enumerates sequences of binary choices, depth first. */
+  private static final class Choices {
+    private final BitSet values = new BitSet();
+    private int usedCount;
+
+    boolean takeChoice() {
+      return values.get(usedCount++);
+    }
+
+    /** Starts the next sequence, and returns false if there is none. */
+    boolean advance() {
+      for (int index = usedCount - 1; index >= 0; index--) {
+        if (!values.get(index)) {
+          values.set(index);
+          usedCount = 0;
+          return true;
+        }
+        values.clear(index);
+      }
+      return false;
+    }
+
+    @Override
+    public String toString() {
+      return "true choices " + values;
+    }
+  }
+
   /** Sends a message to a loop that is awake, runs {@code setUp}, and then both loops at once. */
   private static void checkInterleavings(Consumer<EchoNode> setUp) {
     Lincheck.runConcurrentTest(
@@ -73,11 +122,19 @@ class ExchangeRaceTest {
   private static final class QueueLoop implements EventLoop {
     final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     final Queue<Runnable> timers = new ConcurrentLinkedQueue<>();
+    final Runnable onExecute;
+    boolean isRunning;
+
+    QueueLoop(Runnable onExecute) {
+      this.onExecute = onExecute;
+    }
 
     boolean runTask() {
       Runnable task = (tasks.isEmpty() ? timers : tasks).poll();
       if (task != null) {
+        isRunning = true;
         task.run();
+        isRunning = false;
       }
       return task != null;
     }
@@ -95,6 +152,7 @@ class ExchangeRaceTest {
     @Override
     public void execute(Runnable task) {
       tasks.add(task);
+      onExecute.run();
     }
 
     @Override
@@ -105,8 +163,9 @@ class ExchangeRaceTest {
 
   /** An exchange whose one shard loop logs each message and returns it to the gateway. */
   private static final class EchoNode {
-    final QueueLoop networkLoop = new QueueLoop();
-    final QueueLoop shardLoop = new QueueLoop();
+    Runnable onCallback = () -> {};
+    final QueueLoop networkLoop = new QueueLoop(() -> onCallback.run());
+    final QueueLoop shardLoop = new QueueLoop(() -> onCallback.run());
     final List<Integer> replies = new ArrayList<>();
     final Exchange exchange;
     final LoopPort port;
@@ -129,6 +188,7 @@ class ExchangeRaceTest {
             synchronized (this) {
               syncedCount = appendedCount;
             }
+            onCallback.run();
             return null;
           };
       return (WriteAheadLog)
@@ -146,6 +206,15 @@ class ExchangeRaceTest {
       outbox.finishMessage();
     }
 
+    /** Runs tasks of the loops that are not inside one, for as long as {@code choices} says. */
+    void runChosenTasks(Choices choices) {
+      for (QueueLoop loop : List.of(networkLoop, shardLoop)) {
+        while (!loop.isRunning && !loop.tasks.isEmpty() && choices.takeChoice()) {
+          loop.runTask();
+        }
+      }
+    }
+
     void runUntilIdle() {
       while (shardLoop.runTask() || networkLoop.runTask()) {}
     }
@@ -160,7 +229,9 @@ class ExchangeRaceTest {
       public void handleConnectionChange(int nodeId, boolean isConnected) {}
 
       @Override
-      public void flushClients() {}
+      public void flushClients() {
+        onCallback.run();
+      }
     }
 
     private final class Echo implements LoopPort.Receiver {
@@ -168,6 +239,7 @@ class ExchangeRaceTest {
 
       @Override
       public long readClock() {
+        onCallback.run();
         return 0;
       }
 
