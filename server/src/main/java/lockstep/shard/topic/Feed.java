@@ -89,10 +89,6 @@ public final class Feed {
     return window;
   }
 
-  public long getNextOffset() {
-    return nextOffset;
-  }
-
   /** Returns the count of the values that a lagged feed has missed. */
   public long countMissedValues() {
     return window != null ? 0 : droppedCount + log.getStartOffset() - nextOffset;
