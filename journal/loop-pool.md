@@ -66,7 +66,7 @@ One run each is weak evidence, but it agrees with [the earlier runs](failover.md
   matters below that, and each cycle wakes four threads. Parking and waking were about a sixth of the CPU time on that machine.
 - Removing the hand-offs was expected to halve the time of one task. A sync takes 0.3 ms there, and an idle core wakes slowly, which spinning had hidden.
 - Profiles show 1.6% in `RaftLog.getFloorEntry` and `getTermId`. Their callers already answer from the last term, so those samples are probably
-  attributed wrongly: the profiles were taken without `-XX:+DebugNonSafepoints`.
+  attributed wrongly. They also appear with `-XX:+DebugNonSafepoints`.
 
 ## Not built
 

@@ -87,3 +87,37 @@ That rise remains unexplained.
 3. **Spare capacity on the channel's leader, and large batches of puts after a failover.** That is where the late tasks of A to C wait.
 4. **Busy keys must not cost a cross-shard round per transaction.** The depots are the tail at 5 ms, and the limit once the window is wide, so 2 alone would end as I did.
 5. **Fewer packets.** On loopback, sending takes a fifth of the servers' cores, and the one network thread per server is the next limit.
+
+## After the new data path
+
+The highest rate of three servers of 4 cores, with 4,096 tasks in flight and blocking handlers on JDK 17. The rates and CPU times are medians of three alternating runs.
+
+| | 0.3.0 | 35364fb8: 16 shards, windows, packets, link envelopes, pools | 10b6eece: also the pool of threads |
+|---|---|---|---|
+| Tasks a second | 55,000 and 59,700, in the two comparisons | 75,400 | 91,100 |
+| Server µs; client µs | 143; 248 and 131; 230 | 105; 191 | 99; 176 |
+| Mean ms: queue; read; transaction | | 16; 12; 27 | Not recorded |
+| Busy cores of 12; of 20 | 7.7; 13.6 | 8.0; 14.6 | 9.0; 16.0 |
+
+One CPU profile of 541818aa, on servers of 2 cores of a shared Xeon with asynchronous handlers, at 51,500 tasks a second and 106 µs. The limit is that of a batch of 100 tasks, on a 2.1 GHz Xeon.
+
+| Stage | Share | µs | Limit, µs |
+|---|---|---|---|
+| Messages and commands between shards, without the function | 22% | 23 | 0 with one log |
+| Client requests: admission, reads, the channel, the start of a transaction | 16% | 17 | 1.6 |
+| Functions, values and deltas | 13% | 14 | 11.8 |
+| Sockets and forwarding | 13% | 14 | 3.0 |
+| Followers | 13% | 14 | 3.7 |
+| Raft, outputs and ticks | 10% | 11 | |
+| WAL | 5% | 5 | 1.2 |
+| GC, JIT, control loop, snapshots, the pool | 8% | 8 | |
+| **Total** | | **106** | **21** |
+
+So a task still costs 4.7 times its limit, and the aim is twice. What stands in the way:
+
+1. **A task is still about 7 link records, 4.3 commands between shards and 3.7 requests.** Their envelopes are batched, but each is decoded, looked up and applied by itself, on three replicas.
+   No method has more than 2% of the profile except array copies, with 7%, and most of the rest are first touches of cold objects. One command per batch was not built.
+2. **The clients.** At 176 µs their 20 cores end at about 110,000 tasks a second. A blocking task parks 2.67 times.
+3. **At a calm rate, the sockets.** With 400 clients the network loop's turn takes most of a cycle, and each cycle wakes four threads.
+
+**A wrong guess.** We expected that each stage could be cut to a third by itself. Many gains of 1% to 3% added up to a quarter, and no stage reached its budget.

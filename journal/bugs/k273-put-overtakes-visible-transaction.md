@@ -27,7 +27,7 @@ On three servers with pauses of 100 ms, 6 of 17,532 values preceded the put that
 
 **Cost.** Transactions that may put on one channel conflict like those on one ref. A change of coordinator takes two commits and a round trip, and one shard runs
 the calls of a busy channel. With 64 threads on 1, 16 or 200 channels, one run of each version on a loaded machine showed no loss of throughput. That run was misleading: with 256 calls in flight on an idle machine, the
-peak rate is [3 to 7 times lower](../../docs/performance.md#transactions-that-put-and-busy-keys) than in 0.2.0. That figure includes all other fixes. The transactions of the dispatch job do not put.
+peak rate is [3 to 7 times lower](../figures-0.3.md#transactions-that-put-and-busy-keys) than in 0.2.0. That figure includes all other fixes. The transactions of the dispatch job do not put.
 
 **A planted bug became harmless.** `HeldPuts` makes a put wait for claims with lower positions, and a planted bug removed that wait. The decisions of one coordinator arrive in
 the order of their positions, so the simulator no longer found it, and its search outlasted the timeout of CI. A log of format 2 still needs the wait: `HeldPutsTest` replays
