@@ -41,12 +41,13 @@ Not measured: the latency of a read at the home on real processes, and the cost 
 ## Tests
 
 `ForcedEpochTest` forces random shards while keys move, with and without lost entries, and checks owners and watches. The simulator found 13
-planted bugs within 73 seeds each. It missed two others:
+planted bugs within 73 seeds each. These are not in the list:
 
 | Bug | Outcome |
 |---|---|
 | A write is mirrored to a stale copy, only between a refresh and its answer | Survived 60 seeds. Replaced by one that omits the full value |
 | A refresh ignores the pool's grants | Survived about 300 seeds and `RandomizedShardTest`, probably because a pool coordinates most transactions on its keys. Two tests of `KeyMoveTest` fail with it |
+| A forced home serves before the pools report | Found at first. After topics had changed what each seed draws, it survived a search of 12 minutes on 24 threads, and left the list. At least four cases of `RecoveredMoveTest` fail with it. The simulator should aim `force` at homes of moved keys |
 
 ## Independent check on real processes
 

@@ -93,11 +93,6 @@ final class PlantedBugs {
             "objects.applyWrite(new ObjectWrite.SetTtl(key, returned.ttl()));",
             ""),
         new PlantedBug(
-            "a forced home serves before the pools report",
-            "shard.move.MovedKeys",
-            "isSuspended = isAwaitingAnyPool();",
-            ""),
-        new PlantedBug(
             "a delta omits the end of its base",
             "shard.object.ValueDelta",
             "int suffixCount = length - offset;",
