@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
 import lockstep.protocol.StoredObject;
-import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.MovedKeys;
@@ -67,21 +66,11 @@ public final class OwnershipChecker {
         : state.adoptedKeys.isOwned(key);
   }
 
-  /**
-   * Delivers the outboxes of {@code states}, which a restore has prepared, as its cluster would.
-   */
-  public static void completeMoves(List<ShardState> states) {
-    for (boolean hasProgress = true; hasProgress; ) {
-      hasProgress = false;
-      for (ShardState source : states) {
-        for (Link link : source.links.findUsedLinks()) {
-          List<EncodedCommand> commands = link.copyOutbox(0);
-          link.trimOutbox(link.getSentCount());
-          for (EncodedCommand command : commands) {
-            new Command.Receive(source.shard, command).applyTo(states.get(link.getShard()));
-            hasProgress = true;
-          }
-        }
+  /** Checks that {@code states}, which a restore has resolved, have no moved key. */
+  public static void checkKeysAreHome(List<ShardState> states) {
+    for (ShardState state : states) {
+      if (!state.movedKeys.getKeys().isEmpty() || !state.adoptedKeys.getKeys().isEmpty()) {
+        throw new ViolationException(GUARANTEE, "shard " + state.shard + " keeps a moved key");
       }
     }
     checkTables(states);

@@ -427,7 +427,7 @@ final class PlantedBugs {
         new PlantedBug(
             "a restore leaves the transactions and sessions of the backup open",
             "recovery.ClusterRestore",
-            "backup.decisions().prepareRestore(state);",
+            "backup.resolver().resolveState(state);",
             ""),
         new PlantedBug(
             "retention ignores the values in a window",

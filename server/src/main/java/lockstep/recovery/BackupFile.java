@@ -18,7 +18,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import lockstep.protocol.Limits;
 import lockstep.shard.machine.ShardStateMachineFactory;
-import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import lockstep.storage.BackupArchive;
 import lockstep.wire.FormatVersion;
@@ -37,7 +37,7 @@ public record BackupFile(
     int shardCount,
     int fingerprint,
     int version,
-    BackupDecisions decisions,
+    BackupResolver resolver,
     List<Long> heapBytesByShard) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
 
@@ -56,24 +56,25 @@ public record BackupFile(
               manifest.load(input);
               return parseShardCount(manifest);
             });
-    BackupDecisions decisions = new BackupDecisions();
+    BackupResolver resolver = new BackupResolver();
     List<Long> heapBytesByShard = new ArrayList<>();
     int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
       ShardState state = readState(path, shard, shardCount, blocks -> {});
       version = Math.max(version, state.version);
-      decisions.addOutboxes(state);
+      resolver.addOutboxes(state);
       heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
       progress.countShard();
     }
+    resolver.collectMovedKeys(shard -> readState(path, shard, shardCount, blocks -> {}));
     LOGGER.info(
         "{} holds cluster {} as of {}",
         path,
         manifest.getProperty("cluster-id"),
         manifest.getProperty("time"));
     return new BackupFile(
-        path, shardCount, manifest.hashCode(), version, decisions, heapBytesByShard);
+        path, shardCount, manifest.hashCode(), version, resolver, heapBytesByShard);
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {
@@ -91,6 +92,15 @@ public record BackupFile(
   /** Loads the state of {@code shard}, in the current format. */
   public ShardState readState(int shard) throws IOException {
     return readState(shard, blocks -> {});
+  }
+
+  /**
+   * Loads {@code shard} with its transactions ended and its keys home: see {@link BackupResolver}.
+   */
+  public ShardState readResolvedState(int shard) throws IOException {
+    ShardState state = readState(shard);
+    resolver.resolveState(state);
+    return state;
   }
 
   /** Also passes the blocks of the shard's topics to {@code visitor}. */

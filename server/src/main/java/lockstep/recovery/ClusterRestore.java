@@ -85,7 +85,7 @@ public final class ClusterRestore {
                 .map(member -> requireNonNull(connections.get(member.nodeId())))
                 .toList();
         ShardState state = uploadBlocks(backup, shard, replicas, progress);
-        backup.decisions().prepareRestore(state);
+        backup.resolver().resolveState(state);
         uploadState(state, replicas, progress);
       }
     } finally {

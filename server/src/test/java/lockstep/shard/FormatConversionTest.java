@@ -19,7 +19,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.shard.machine.ShardStateMachineFactory;
-import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,10 +116,10 @@ class FormatConversionTest {
           ShardStateMachineFactory.readState(
               shard, fixture.shardCount, new ByteArrayInputStream(readEntry(shard + "-snapshot"))));
     }
-    BackupDecisions decisions = new BackupDecisions();
-    states.forEach(decisions::addOutboxes);
+
+    BackupResolver.resolveStates(states);
     for (ShardState state : states) {
-      decisions.prepareRestore(state);
+
       RecoveredTransactionTest.startLeader(fixture, state, 1);
     }
     checkContent();

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
-import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,11 +96,11 @@ class RecoveredMoveTest {
               ? RecoveredTransactionTest.copyState(fixture, shard)
               : new ShardState(shard, SHARD_COUNT));
     }
-    BackupDecisions decisions = new BackupDecisions();
-    states.forEach(decisions::addOutboxes);
+
+    BackupResolver.resolveStates(states);
     ShardFixture restored = new ShardFixture(SHARD_COUNT);
     for (ShardState state : states) {
-      decisions.prepareRestore(state);
+
       RecoveredTransactionTest.startLeader(restored, state, 1);
     }
     return restored;

@@ -15,7 +15,7 @@ import lockstep.shard.link.Epochs;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.move.MovedKeys;
-import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.transaction.AttemptIds;
 import org.junit.jupiter.api.Test;
@@ -65,12 +65,12 @@ class RecoveredTransactionTest {
   }
 
   private ShardFixture restoreBackup() throws IOException {
-    BackupDecisions decisions = new BackupDecisions();
+
     List<ShardState> states = List.of(copyState(fixture, 0), copyState(fixture, 1));
-    states.forEach(decisions::addOutboxes);
+    BackupResolver.resolveStates(states);
     ShardFixture restored = new ShardFixture(2);
     for (ShardState state : states) {
-      decisions.prepareRestore(state);
+
       startLeader(restored, state, 1);
     }
     return restored;

@@ -27,7 +27,7 @@ import lockstep.protocol.StoredObject;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.link.Link;
 import lockstep.shard.machine.ShardStateMachineFactory;
-import lockstep.shard.state.BackupDecisions;
+import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import lockstep.simulation.cluster.LogPosition;
 import lockstep.simulation.environment.Scheduler;
@@ -206,10 +206,10 @@ final class BackupClient {
         return;
       }
       states.forEach(this::checkOutboxes);
-      BackupDecisions decisions = new BackupDecisions();
-      states.forEach(decisions::addOutboxes);
-      states.forEach(decisions::prepareRestore);
-      OwnershipChecker.completeMoves(states);
+
+      BackupResolver.resolveStates(states);
+
+      OwnershipChecker.checkKeysAreHome(states);
       List<HistoryEvent.Access> accesses = new ArrayList<>();
       for (Key key : profile.keys) {
         StoredObject object = OwnershipChecker.findObject(states, key.name());

@@ -180,6 +180,14 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
     objects.applyWrite(new ObjectWrite.Delete(name));
   }
 
+  /** Returns every key, also a suspended one, whose home then decides whether it is current. */
+  public void moveAllBack(long clockMillis) {
+    for (AdoptedKey key : List.copyOf(keys.values())) {
+      key.isSuspended = false;
+      moveBack(key.name, clockMillis);
+    }
+  }
+
   /** Brings the home's copy of {@code name} up to date, and answers its refresh with that nonce. */
   public void sendCopy(ObjectName name, long nonce) {
     AdoptedKey key = requireNonNull(keys.get(name), "adopted key");

@@ -46,10 +46,13 @@ public final class StateRecovery {
     state.movedKeys.suspend();
   }
 
+  /** Starts the link to {@code shard} again, and makes both shards agree on their moves. */
   static void restartLink(ShardState state, int shard, int epoch) {
     List<LinkCommand> updates = listUpdates(state, shard);
     state.links.getLink(shard).restart(epoch);
-    reconcileMoves(state, shard, updates);
+    updates.forEach(command -> state.links.sendCommand(shard, command));
+    state.adoptedKeys.reportKeys(shard);
+    state.movedKeys.awaitReport(shard);
   }
 
   /** Returns the writes and keys on their way to {@code home}, which may exist nowhere else. */
@@ -57,13 +60,6 @@ public final class StateRecovery {
     return state.links.getLink(home).decodeOutbox().stream()
         .filter(LinkCommand.Update.class::isInstance)
         .toList();
-  }
-
-  /** Makes this shard and {@code shard} agree on their moves, on a link that has started again. */
-  static void reconcileMoves(ShardState state, int shard, List<LinkCommand> updates) {
-    updates.forEach(command -> state.links.sendCommand(shard, command));
-    state.adoptedKeys.reportKeys(shard);
-    state.movedKeys.awaitReport(shard);
   }
 
   /** Applies a command that the restart of a link put in the outbox of {@code source}. */
