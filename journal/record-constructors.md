@@ -30,14 +30,17 @@ A map or a set is not decoded if the reader's class cannot hold a key, or merges
 ## Keys that earlier releases stored
 
 Refusing to decode left two kinds of old value with no reader: a map that 0.3 had split, which the newer class merges and the older cannot hold, and
-a map keyed by a record whose constructor changes it. Such a value is now decoded again, with each map or set of unchecked record keys as a tree whose
-comparator, `UnusableKeys`, throws. A tree is built without comparing, so iteration and re-encoding work, and no lookup can miss silently.
+a map keyed by a record whose constructor changes it. Such a value is now decoded again, with each map or set of unchecked record keys as an `UnusableTable`:
+a placeholder that re-encodes as the stored collection, throws at each access, and supplies its content with plain maps in place of the records. No stored key
+reaches a program, so no lookup can miss one. The price is that a program can no longer iterate over such a collection without asking for that content.
 
 | Option | Why not |
 |---|---|
 | Generic keys in an ordinary hash table | A lookup with an instance misses silently, and an update splits the key again |
-| Only the comparator throws | `new HashMap<>(map)` and `update-vals` copy the keys into an ordinary table, so the keys throw when they are hashed or compared too |
-| The same for new values | A copy of a map with one entry into an array map compares nothing, so a lookup in the copy misses. New values keep the refusal, and Clojure records got the `CHECKED` flag to tell them apart |
+| A tree whose comparator throws | `new HashMap<>(map)` and `update-vals` copy the keys into an ordinary table |
+| That tree, with keys that throw when they are hashed or compared | This was built first. An array map compares no key when it gets its first entry, and a lookup calls only the `equals` of its argument, so `(get (into {} (take 1 m)) key)` missed with no error. No key object can prevent that |
+| A keyword lookup that returns the content | It returns nil for a repaired map, so a second run of the repair would erase the value. The cast to `Supplier` fails instead |
+| A placeholder for new values too | They keep the refusal, and Clojure records got the `CHECKED` flag to tell them apart |
 | Only the collections at fault | It needs a pass that continues after the failure, to record their offsets. A repair of the value ends the restriction anyway |
 
 ## Validators that 0.3 stored

@@ -53,7 +53,7 @@ public abstract class GenericRecord
   /** The record that this one was converted from, until a field or an extension changes. */
   private @Nullable GenericRecord storedVersion;
 
-  /** See {@link UnusableKeys}. A copy of the collection must not give a wrong answer either. */
+  /** Whether this is in a key of an {@link UnusableTable}, which a shared object can expose. */
   private boolean isUnusableKey;
 
   protected GenericRecord() {}

@@ -20,9 +20,10 @@ public final class IncompatibleRecordException extends MalformedDataException {
 
   static IncompatibleRecordException forUnusableKey() {
     return new IncompatibleRecordException(
-        "cannot look up, hash or compare a key that release 0.3 or earlier stored: this version of"
-            + " its record class would change, merge or not hold the keys of that value. Iterate"
-            + " over the entries, and create new keys from the fields of each stored one");
+        "cannot read a map or a set that release 0.3 or earlier stored: this version of a record"
+            + " class would change, merge or not hold the keys of that value. The collection is a"
+            + " java.util.function.Supplier of its entries or elements, with each record in a key"
+            + " as a map of its fields. Create a collection with new keys from those");
   }
 
   static IncompatibleRecordException forUnheldField(String recordName) {

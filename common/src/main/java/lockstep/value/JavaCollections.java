@@ -69,12 +69,6 @@ final class JavaCollections {
     Comparator<?> comparator = CollectionTraits.findComparator(lookupCollection);
     Kind sortedKind = collection instanceof Map ? Kind.SORTED_MAP : Kind.SORTED_SET;
     Kind kind = CollectionTraits.isSorted(lookupCollection) ? sortedKind : getKind(backing);
-    UnusableKeys keys =
-        UnusableKeys.findInstance(comparator, /* isJavaCollection= */ true, kind.isMap());
-    if (keys != null) {
-      kind = KINDS[keys.javaKind()];
-      comparator = keys.storedComparator();
-    }
     writer.output.writeHeader(Tags.JAVA_COLLECTION, kind.ordinal());
     if (kind == Kind.SORTED_MAP || kind == Kind.SORTED_SET) {
       writer.writeComparator(comparator, backing);
@@ -149,8 +143,9 @@ final class JavaCollections {
             : reader.readElements();
     List<Object> values = Arrays.asList(content);
     if (hasKeys && reader.hasUnusableKey(content, kind.isMap())) {
-      UnusableKeys keys = new UnusableKeys(Tags.JAVA_COLLECTION, ordinal, kind.isMap(), comparator);
-      return kind.isMap() ? buildTreeMap(keys, values) : buildTreeSet(keys, values);
+      return new UnusableTable(
+              Tags.JAVA_COLLECTION, ordinal, kind.isMap(), isSorted, comparator, content, null)
+          .createCollection(reader.codeResolver);
     }
     boolean hasSubstitutes = reader.substituteCount != previousSubstituteCount;
     try {

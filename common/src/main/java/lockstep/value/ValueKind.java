@@ -39,6 +39,7 @@ enum ValueKind {
   ENUM,
   JAVA_COLLECTION,
   OPTIONAL,
+  UNUSABLE_TABLE,
   OTHER;
 
   private static final ClassValue<ValueKind> KINDS =
@@ -70,6 +71,8 @@ enum ValueKind {
       return HANDLE;
     } else if (StoreMarker.class.isAssignableFrom(type)) {
       return OTHER;
+    } else if (UnusableTable.Placeholder.class.isAssignableFrom(type)) {
+      return UNUSABLE_TABLE;
     } else if (ScalarType.isScalar(type)) {
       return type == Pattern.class ? PATTERN : SCALAR;
     } else if (type == Symbol.class) {

@@ -122,8 +122,8 @@ public class ValueReader implements ScalarInput {
   /**
    * Applies {@code decoder} to a reader from {@code readerFactory}, and again to a further reader
    * if records that no writer has checked need their stored form. All of them become generic
-   * records if a constructor modifies a part of the value. Those in keys become {@link
-   * UnusableKeys} if the reader's classes cannot represent the keys of a map or a set.
+   * records if a constructor modifies a part of the value. A map or a set with such records in its
+   * keys becomes an {@link UnusableTable} if the reader's classes cannot represent the keys of one.
    */
   static <R extends ValueReader, T extends @Nullable Object> T decodeWithRetry(
       Supplier<R> readerFactory, Function<R, T> decoder) {
@@ -484,7 +484,9 @@ public class ValueReader implements ScalarInput {
 
   private Object reportMutable(Object value) {
     isPlain = false;
-    if (snapshots != null) {
+    if (value instanceof UnusableTable.Placeholder) {
+      return value;
+    } else if (snapshots != null) {
       snapshots.add(new MutableSnapshot(value));
     }
     onMutableValue(value);
@@ -691,7 +693,7 @@ public class ValueReader implements ScalarInput {
     return key;
   }
 
-  /** Returns whether the collection of {@code values} needs {@link UnusableKeys}. */
+  /** Returns whether the collection of {@code values} needs an {@link UnusableTable}. */
   final boolean hasUnusableKey(@Nullable Object[] values, boolean isMap) {
     for (int index = 0; keptKeys != null && index < values.length; index += isMap ? 2 : 1) {
       if (keptKeys.contains(values[index])) {
@@ -701,10 +703,11 @@ public class ValueReader implements ScalarInput {
     return false;
   }
 
-  private static Object buildUnusableTable(
+  private Object buildUnusableTable(
       int tag, @Nullable Object[] values, boolean isMap, @Nullable Comparator<Object> comparator) {
-    return SortedCollectionBuilder.buildCollection(
-        new UnusableKeys(tag, 0, isMap, comparator), values, isMap);
+    boolean isSorted = tag == Tags.SORTED_MAP || tag == Tags.SORTED_SET;
+    return new UnusableTable(tag, 0, isMap, isSorted, comparator, values, null)
+        .createCollection(codeResolver);
   }
 
   /**

@@ -280,6 +280,13 @@ public class ValueWriter {
         output.writeByte(Tags.OPTIONAL);
         writeValue(((Optional<?>) value).orElse(null));
       }
+      case UNUSABLE_TABLE -> {
+        if (UnusableTable.fromPlaceholder(value).isJavaCollection()) {
+          writeSharedObject(kind, value);
+        } else {
+          UnusableTable.fromPlaceholder(value).writeCollection(this);
+        }
+      }
       case OTHER -> writeExtension(value);
     }
   }
@@ -311,6 +318,7 @@ public class ValueWriter {
         Exceptions.writeException(this, (Throwable) value);
       }
       case ARRAY -> JavaValues.writeArray(this, value);
+      case UNUSABLE_TABLE -> UnusableTable.fromPlaceholder(value).writeCollection(this);
       default -> JavaCollections.writeCollection(this, value);
     }
     sharedObjects.addObject(identity);
@@ -476,17 +484,10 @@ public class ValueWriter {
     }
   }
 
-  private void writeSortedHeader(int sortedTag, Sorted collection) {
+  private void writeSortedHeader(int tag, Sorted collection) {
     Comparator<?> comparator = collection.comparator();
-    UnusableKeys keys =
-        UnusableKeys.findInstance(
-            comparator, /* isJavaCollection= */ false, sortedTag == Tags.SORTED_MAP);
-    int tag = keys == null ? sortedTag : keys.storedTag();
-    comparator = keys == null ? comparator : keys.storedComparator();
     writeCollectionHeader(tag, collection);
-    if (tag == sortedTag) {
-      writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator, collection);
-    }
+    writeComparator(comparator == RT.DEFAULT_COMPARATOR ? null : comparator, collection);
   }
 
   /** Writes the comparator of a sorted collection; null stands for the default order. */

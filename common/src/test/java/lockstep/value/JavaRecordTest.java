@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clojure.lang.IObj;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashSet;
 import clojure.lang.PersistentTreeSet;
 import clojure.lang.RT;
+import clojure.lang.Symbol;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -360,10 +363,15 @@ class JavaRecordTest {
     return table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table;
   }
 
+  private static List<?> getContent(Object table) {
+    return (List<?>) ((Supplier<?>) table).get();
+  }
+
   /** Returns the decoded {@code bytes}, which encode a table with two keys. */
-  private static Object assertIterableWithoutLookups(byte[] bytes, Object probe) {
+  private static Object assertReadableWithoutLookups(byte[] bytes, Object probe) {
     Object table = CODEC.decode(bytes);
-    assertThat(RT.count(RT.seq(table))).isEqualTo(2);
+    assertThat(RT.count(table)).isEqualTo(2);
+    assertThat(getContent(table)).hasSize(2).doesNotHaveDuplicates();
     assertThat(CODEC.encode(table)).isEqualTo(bytes);
     assertThatThrownBy(() -> RT.contains(table, probe))
         .isInstanceOf(IncompatibleRecordException.class);
@@ -378,10 +386,10 @@ class JavaRecordTest {
   void uncheckedKeysThatTheClassMergesOrCannotHoldStayReadable() {
     for (Function<List<Object>, Object> factory : TABLE_FACTORIES) {
       byte[] merged = encodeUnchecked(factory.apply(List.of(new OldKey(1), new OldKey(-1))));
-      assertIterableWithoutLookups(renameClasses(merged, "$Old", "$New"), new NewKey(1, null));
+      assertReadableWithoutLookups(renameClasses(merged, "$Old", "$New"), new NewKey(1, null));
       byte[] unheld =
           encodeUnchecked(factory.apply(List.of(new NewKey(1, null), new NewKey(2, null))));
-      assertIterableWithoutLookups(renameClasses(unheld, "$New", "$Old"), new OldKey(1));
+      assertReadableWithoutLookups(renameClasses(unheld, "$New", "$Old"), new OldKey(1));
     }
   }
 
@@ -390,9 +398,37 @@ class JavaRecordTest {
     Map<Label, Long> counts = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     counts.put(new Label("box"), 1L);
     counts.put(new Label("bag"), 2L);
-    Object table = assertIterableWithoutLookups(encodeUnchecked(counts), new Label("box"));
-    assertThat(getKeys(table).stream().map(Keyword.intern("text")::invoke))
-        .containsExactly("#box", "#bag");
+    Object table = assertReadableWithoutLookups(encodeUnchecked(counts), new Label("box"));
+    assertThat(getContent(table))
+        .isEqualTo(RT.readString("[[{:text \"#box\"} 1] [{:text \"#bag\"} 2]]"));
+    assertThat(RT.meta(RT.first(RT.first(getContent(table)))))
+        .isEqualTo(RT.map(Keyword.intern("lockstep", "record-type"), Label.class.getName()));
+  }
+
+  @Test
+  void uncheckedKeyCannotBeCopiedIntoAnArrayMap() {
+    Label label = new Label("box");
+    for (Object key : List.of(label, List.of(label), Map.of(1L, label))) {
+      for (Object stored : List.of(RT.map(key, 1L), Map.of(key, 1L), RT.set(key), Set.of(key))) {
+        Object table = CODEC.decode(encodeUnchecked(stored));
+        assertThatThrownBy(() -> RT.get(RT.map(RT.first(getKeys(table)), 1L), key))
+            .isInstanceOf(IncompatibleRecordException.class);
+        assertThatThrownBy(() -> RT.seq(table)).isInstanceOf(IncompatibleRecordException.class);
+        // Hashing would throw if the content still had a stored record.
+        assertThat(new HashSet<>(getContent(table))).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void unusableTableKeepsItsMetadataAndItsIdentity() {
+    Map<Label, Long> counts = new HashMap<>(Map.of(new Label("box"), 1L));
+    Object labels = ((IObj) RT.set(new Label("box"))).withMeta(RT.map(1L, 2L));
+    byte[] bytes = encodeUnchecked(RT.vector(counts, labels, counts));
+    List<?> parts = (List<?>) CODEC.decode(bytes);
+    assertThat(parts.get(0) == parts.get(2)).isTrue();
+    assertThat(RT.meta(parts.get(1))).isEqualTo(RT.map(1L, 2L));
+    assertThat(CODEC.encode(parts)).isEqualTo(bytes);
   }
 
   @Test
@@ -403,8 +439,12 @@ class JavaRecordTest {
     String view = "290424000001c2";
     byte[] bytes = hex.parseHex("1302" + hex.formatHex(keys) + view);
     List<?> pair = (List<?>) decodeAsNewVersion(bytes);
-    assertThat((Set<?>) pair.get(0)).hasSize(2);
-    assertThat(RT.printString(pair.get(1))).startsWith("(reverse (subseq #{").endsWith("< 2))");
+    assertThat(getContent(pair.get(0))).hasSize(2);
+    assertThat(pair.get(1))
+        .isEqualTo(
+            RT.list(
+                Symbol.intern("reverse"),
+                RT.list(Symbol.intern("subseq"), pair.get(0), Symbol.intern("<"), 2L)));
   }
 
   @Test

@@ -19,6 +19,13 @@ class ValuePrinterTest {
   }
 
   @Test
+  void printsAStoredMapThatHasOneRecordKeyTwice() {
+    // An array map of two records a.K{:id 1} without the flag CHECKED.
+    byte[] map = HexFormat.of().parseHex("0e02220083612e4b0001426964c100c2220101426964c100c3");
+    assertThat(ValuePrinter.formatValue(map)).isEqualTo("{#a.K{:id 1} 2, #a.K{:id 1} 3}");
+  }
+
+  @Test
   void printsTheFormsOfStoredViewsThatNeedAnotherComparator() {
     byte[] views = new String(VIEWS, ISO_8859_1).replace("core/>", "core/-").getBytes(ISO_8859_1);
     assertThat(ValuePrinter.formatValue(views))
