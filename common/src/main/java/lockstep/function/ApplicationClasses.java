@@ -5,11 +5,13 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.IRecord;
 import clojure.lang.Namespace;
 import clojure.lang.RT;
+import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,11 +54,19 @@ final class ApplicationClasses {
       (Map<?, ?>)
           Reflection.getRequiredValue(Reflection.getField(Namespace.class, "namespaces"), null);
 
-  /** The mappings of each namespace, and the record classes that they import. */
+  /** The mappings of each namespace, and the record classes that they name. */
   private record Scan(
       int varRevision, List<IPersistentMap> mappings, List<Class<?>> recordClasses) {}
 
   private static volatile Scan lastScan = new Scan(Var.rev - 1, List.of(), List.of());
+
+  /** Exceeds the increments of {@link Var#rev} that concurrent definitions can have lost. */
+  private static final int REVISION_GAP = (1 << 20) + 1;
+
+  private static final String FACTORY_PREFIX = "map->";
+
+  /** The latest class of each record that a scan has found. Guarded by the class's monitor. */
+  private static final Map<Namespace, Map<String, Class<?>>> RECORDS_BY_NAMESPACE = new HashMap<>();
 
   private ApplicationClasses() {}
 
@@ -126,8 +136,9 @@ final class ApplicationClasses {
    * Returns the Clojure record classes that any namespace defines, sorted by name. The result is
    * the same list object until they change.
    *
-   * <p>{@code defrecord} defines the factory functions after it has imported its class, also in
-   * compiled code, and each definition of a Var changes {@link Var#rev}.
+   * <p>{@code defrecord} defines the factory functions after its class, also in compiled code, and
+   * each definition of a Var increments {@link Var#rev}. No other event adds to the result, since a
+   * record stays in it, whatever {@code ns-unmap} and {@code import} do, while its namespace exists.
    */
   static List<Class<?>> listRecordClasses() {
     Scan scan = lastScan;
@@ -136,8 +147,20 @@ final class ApplicationClasses {
         : updateScan();
   }
 
+  /**
+   * Clojure increments {@link Var#rev} without a lock, so a racing definition can set it back to any
+   * value that follows one that it has had. This skips to a value whose predecessor it has never
+   * had, to which it therefore cannot return. Clojure itself never reads it otherwise.
+   */
+  private static int reserveRevision() {
+    int previous = lastScan.varRevision();
+    int reserved = previous + Math.max(0, Var.rev - previous) + REVISION_GAP;
+    Var.rev = reserved;
+    return reserved;
+  }
+
   private static synchronized List<Class<?>> updateScan() {
-    int varRevision = Var.rev;
+    int varRevision = reserveRevision();
     List<IPersistentMap> allMappings = new ArrayList<>();
     List<Namespace> namespaces = NAMESPACES.values().stream().map(Namespace.class::cast).toList();
     Scan previous = lastScan;
@@ -160,18 +183,35 @@ final class ApplicationClasses {
   }
 
   private static List<Class<?>> scanNamespaces(List<Namespace> namespaces) {
+    RECORDS_BY_NAMESPACE.keySet().retainAll(Set.copyOf(namespaces));
     List<Class<?>> recordClasses = new ArrayList<>();
     for (Namespace namespace : namespaces) {
-      String packageName = namespace.name.getName().replace('-', '_');
-      for (Object entry : namespace.getMappings()) {
-        if (((Map.Entry<?, ?>) entry).getValue() instanceof Class<?> type
-            && type.getPackageName().equals(packageName)
-            && IRecord.class.isAssignableFrom(type)) {
-          recordClasses.add(type);
-        }
-      }
+      Map<String, Class<?>> records =
+          RECORDS_BY_NAMESPACE.computeIfAbsent(namespace, unused -> new HashMap<>());
+      addRecordClasses(namespace, records);
+      recordClasses.addAll(records.values());
     }
     recordClasses.sort(Comparator.comparing(Class::getName));
     return recordClasses;
+  }
+
+  /** Finds a record by its class or, if {@code ns-unmap} has removed that, by its factory. */
+  private static void addRecordClasses(Namespace namespace, Map<String, Class<?>> records) {
+    String packageName = namespace.name.getName().replace('-', '_');
+    for (Object entry : namespace.getMappings()) {
+      Object value = ((Map.Entry<?, ?>) entry).getValue();
+      if (value instanceof Var var
+          && namespace.equals(var.ns)
+          && var.sym.getName().startsWith(FACTORY_PREFIX)) {
+        String simpleName = var.sym.getName().substring(FACTORY_PREFIX.length());
+        boolean isImported = namespace.getMapping(Symbol.intern(simpleName)) instanceof Class;
+        value = isImported ? null : findClass(packageName + "." + simpleName);
+      }
+      if (value instanceof Class<?> type
+          && type.getPackageName().equals(packageName)
+          && IRecord.class.isAssignableFrom(type)) {
+        records.put(type.getName(), type);
+      }
+    }
   }
 }
