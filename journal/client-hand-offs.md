@@ -85,6 +85,6 @@ One server and its client in one JVM, on three cores:
 |---|---|
 | Woken callers wake the next ones | No cheaper, and a caller that overflows its stack would strand the others |
 | Reading a task's atoms ahead, which would save the first wait | That read would precede the `deref`, and so not be linearizable |
-| `Var.rev` also in place of comparing a bundle's Vars | Its increment is not atomic, so a race could run old code. For records the same race leaves only a layout out, until the next definition |
+| `Var.rev` also in place of comparing a bundle's Vars | Its increment is not atomic, so a race could run old code. For records a scan sets it to a value to which no lost increment can return |
 | A window that always renews at the acknowledgement | A sole handler that acknowledges and then takes would get the values out of order. Its window is 0 while it runs |
 | A table of call sequences per thread | A thread that stops calling would retain it |

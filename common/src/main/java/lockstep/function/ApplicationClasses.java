@@ -138,7 +138,8 @@ final class ApplicationClasses {
    *
    * <p>{@code defrecord} defines the factory functions after its class, also in compiled code, and
    * each definition of a Var increments {@link Var#rev}. No other event adds to the result, since a
-   * record stays in it, whatever {@code ns-unmap} and {@code import} do, while its namespace exists.
+   * record stays in it, whatever {@code ns-unmap} and {@code import} do, while its namespace
+   * exists.
    */
   static List<Class<?>> listRecordClasses() {
     Scan scan = lastScan;
@@ -148,9 +149,9 @@ final class ApplicationClasses {
   }
 
   /**
-   * Clojure increments {@link Var#rev} without a lock, so a racing definition can set it back to any
-   * value that follows one that it has had. This skips to a value whose predecessor it has never
-   * had, to which it therefore cannot return. Clojure itself never reads it otherwise.
+   * Clojure increments {@link Var#rev} without a lock, so a racing definition can set it back to
+   * any value that follows one that it has had. This skips to a value whose predecessor it has
+   * never had, to which it therefore cannot return. Clojure itself never reads it otherwise.
    */
   private static int reserveRevision() {
     int previous = lastScan.varRevision();

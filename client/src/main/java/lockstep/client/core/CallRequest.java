@@ -42,6 +42,10 @@ final class CallRequest extends Request {
   /** The shard that the previous origin could not reach, if it has answered this client since. */
   private @Nullable ShardClient redirectTarget;
 
+  // Where an ordered call is counted, once it has started.
+  private UnfinishedCalls.@Nullable Batch keyBatch;
+  private UnfinishedCalls.@Nullable Batch movedKeyBatch;
+
   CallRequest(
       CommandQueue commands,
       Router router,
@@ -100,13 +104,35 @@ final class CallRequest extends Request {
 
   void start() {
     Operation.Transact transact = getTransact();
-    if (!transact.isOrdered()
-        && (transact.areKeysPredicted() || !transact.putChannels().isEmpty())) {
+    UnfinishedCalls calls = router.unfinishedCalls;
+    if (transact.isOrdered()) {
+      ObjectName key = transact.keys().get(0);
+      keyBatch = calls.addCall(key);
+      movedKeyBatch = router.isKnownToHaveMoved(key) ? calls.addCallOnMovedKey() : null;
+      submitToShard();
+      return;
+    }
+    if (transact.areKeysPredicted() || !transact.putChannels().isEmpty()) {
       for (int index = 0; index < router.orderingSessions.size(); index++) {
         followChannelOperations(router.orderingSessions.get(index));
       }
     }
-    followPredictedPuts(0);
+    calls.followCalls(
+        this,
+        transact.keys(),
+        transact.areKeysPredicted(),
+        failsFast,
+        () -> followPredictedPuts(0));
+  }
+
+  @Override
+  protected void handleCompletion() {
+    if (keyBatch != null) {
+      router.unfinishedCalls.removeCall(keyBatch);
+    }
+    if (movedKeyBatch != null) {
+      router.unfinishedCalls.removeCall(movedKeyBatch);
+    }
   }
 
   private void followChannelOperations(ShardSession session) {
@@ -119,6 +145,9 @@ final class CallRequest extends Request {
 
   /** Saves the runs that the shard would refuse, from predicted channel {@code index} on. */
   private void followPredictedPuts(int startIndex) {
+    if (!isHandlerPending()) {
+      return;
+    }
     List<ObjectName> channels = getTransact().putChannels();
     for (int index = startIndex; earlierPuts != null && index < channels.size(); index++) {
       ObjectName channel = channels.get(index);

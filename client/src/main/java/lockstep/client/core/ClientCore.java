@@ -345,6 +345,7 @@ public final class ClientCore {
       }
       router.forEachSession(ShardSession::confirmWatchEvents);
       router.rerouteTransactions();
+      router.unfinishedCalls.handleTick();
       router.pool.handleTick(isHeartbeatDue);
       if (router.pool.hasLastingRefusal()) {
         failRefusedOperations();
@@ -357,6 +358,7 @@ public final class ClientCore {
     RequestFailure failure =
         new RequestFailure(
             RequestFailure.Kind.CLIENT_REFUSED, router.pool.describeDisconnection(), null);
+    router.unfinishedCalls.failAll(failure);
     router.forEachSession(session -> session.failSubscriptions(failure));
     router.getShards().forEach(shard -> shard.failRequests(failure));
   }
@@ -367,6 +369,7 @@ public final class ClientCore {
     for (ClientCommand command : expired) {
       command.fail(RequestFailure.createUnavailable(router.pool.describeDisconnection()));
     }
+    router.unfinishedCalls.scanDeadlines(now);
     router.getShards().forEach(shard -> shard.scanDeadlines(now));
   }
 
@@ -388,6 +391,7 @@ public final class ClientCore {
   private void finishClosing() {
     if (!isClosed) {
       isClosed = true;
+      router.unfinishedCalls.failAll(CLOSED);
       router.getShards().forEach(shard -> shard.failRequests(CLOSED));
       router.pool.close();
       commands.shutDown(CLOSED);

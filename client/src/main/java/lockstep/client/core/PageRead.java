@@ -1,8 +1,10 @@
 package lockstep.client.core;
 
+import java.util.List;
 import lockstep.client.session.CommandQueue;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 
 /** The read of one page of a scan. */
@@ -14,6 +16,12 @@ final class PageRead extends Query {
     super(commands, timeoutNanos, handler);
     this.request = request;
     this.handler = handler;
+  }
+
+  @Override
+  List<ObjectName> listKeys(Router router) {
+    return router.unfinishedCalls.listKeys(
+        name -> name.hasPrefix(request.prefix()) && router.getShard(name).index == request.shard());
   }
 
   @Override

@@ -1,10 +1,12 @@
 package lockstep.client.core;
 
+import java.util.List;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.FailureHandler;
 import lockstep.client.session.RequestFailure;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.ServerMessage;
 
 /** A read or a page of a scan. It changes nothing, so it is sent again to each new leader. */
@@ -19,6 +21,9 @@ abstract class Query extends RoutedCommand {
     this.failureHandler = failureHandler;
     failsFast = failureHandler.failsFast();
   }
+
+  /** Returns the keys whose unfinished calls this query must follow. */
+  abstract List<ObjectName> listKeys(Router router);
 
   abstract ShardClient selectShard(Router router);
 
@@ -35,6 +40,15 @@ abstract class Query extends RoutedCommand {
 
   @Override
   final void start(Router router) {
+    router.unfinishedCalls.followCalls(
+        this,
+        listKeys(router),
+        /* canDiscoverKeys= */ false,
+        failsFast,
+        () -> submitToShard(router));
+  }
+
+  final void submitToShard(Router router) {
     ShardClient shard = selectShard(router);
     if (!failsFast || !shard.tryRefuse(this)) {
       shard.submitRead(this);

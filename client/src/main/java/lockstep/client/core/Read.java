@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import java.util.List;
 import lockstep.client.session.CommandQueue;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
@@ -15,6 +16,11 @@ final class Read extends Query {
     super(commands, timeoutNanos, handler);
     this.name = name;
     this.handler = handler;
+  }
+
+  @Override
+  List<ObjectName> listKeys(Router router) {
+    return List.of(name);
   }
 
   @Override

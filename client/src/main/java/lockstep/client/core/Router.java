@@ -30,6 +30,7 @@ final class Router implements ConnectionPool.Listener {
   private final OriginHints originHints = new OriginHints();
   private final PoolCache poolCache = new PoolCache();
   final ConnectionPool pool;
+  final UnfinishedCalls unfinishedCalls;
 
   /** Empty until a server has described the cluster. */
   private final List<ShardClient> shards = new ArrayList<>();
@@ -55,6 +56,7 @@ final class Router implements ConnectionPool.Listener {
     this.commands = commands;
     this.random = random;
     this.progressListener = progressListener;
+    this.unfinishedCalls = new UnfinishedCalls(this, commands.scheduler);
     this.pool = new ConnectionPool(commands.scheduler.loop, network, seeds, random, this);
   }
 
@@ -64,7 +66,7 @@ final class Router implements ConnectionPool.Listener {
 
   void startClosing(RequestFailure failure) {
     isClosing = true;
-    forEachSession(session -> session.startClosing(failure));
+    unfinishedCalls.runWhenIdle(() -> forEachSession(session -> session.startClosing(failure)));
   }
 
   List<ShardClient> getShards() {
@@ -82,6 +84,14 @@ final class Router implements ConnectionPool.Listener {
 
   ShardClient getShard(ObjectName name) {
     return shards.get(shardMap.getOwner(name));
+  }
+
+  boolean isKnownToHaveMoved(ObjectName name) {
+    return poolCache.findPool(name) != PoolCache.NO_POOL;
+  }
+
+  @Nullable ShardClient findShardWithOutage() {
+    return shards.stream().filter(ShardClient::hasOutage).findFirst().orElse(null);
   }
 
   /** Requires the shard count to be known. */
@@ -126,7 +136,7 @@ final class Router implements ConnectionPool.Listener {
   /** Sends {@code read} to the home of its key, because its pool lacks that or has an outage. */
   void redirectRead(Read read) {
     poolCache.removeObject(read.name);
-    read.start(this);
+    read.submitToShard(this);
   }
 
   private @Nullable ShardClient findUsablePool(int index) {

@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.Arrays;
+import java.util.List;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.RequestFailure;
@@ -16,6 +17,7 @@ final class WatchCursor extends RoutedCommand implements Cancellable {
   final @Nullable ObjectKind kind;
   private @Nullable WatchSubscriptions watches;
   private long version;
+  private boolean isCancelled;
 
   /** Null until the watch has started. */
   private byte @Nullable [] value;
@@ -35,18 +37,30 @@ final class WatchCursor extends RoutedCommand implements Cancellable {
 
   @Override
   void start(Router router) {
-    watches = router.getShard(name).getSession().watches;
-    watches.add(this);
+    router.unfinishedCalls.followCalls(
+        this,
+        List.of(name),
+        /* canDiscoverKeys= */ false,
+        /* failsFast= */ false,
+        () -> subscribe(router));
+  }
+
+  private void subscribe(Router router) {
+    if (!isCancelled) {
+      watches = router.getShard(name).getSession().watches;
+      watches.add(this);
+    }
   }
 
   @Override
   public void cancel() {
     commands.addAction(
         () -> {
+          isCancelled = true;
           if (watches != null) {
             watches.remove(this);
-            commands.release(this);
           }
+          commands.release(this);
         });
   }
 
