@@ -13,6 +13,7 @@ import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class ObjectCall implements ResultHandler {
 
   /** The bytes charged to the budget while it is held before its first submission, or 0. */
   private long reservedBytes;
+
+  /** What the runs of earlier submissions have recorded. */
+  private @Nullable RecordedValues recordedValues;
 
   /** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
   private boolean isResultDecoded;
@@ -76,7 +80,8 @@ final class ObjectCall implements ResultHandler {
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
         new Operation.Transact(
-            captured.call(), List.of(target.getName()), List.of(), List.of(), sequence != null);
+                captured.call(), List.of(target.getName()), List.of(), List.of(), sequence != null)
+            .withRecordedValues(recordedValues);
     runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
   }
 
@@ -130,6 +135,11 @@ final class ObjectCall implements ResultHandler {
   }
 
   @Override
+  public void handleRecordedValues(RecordedValues values) {
+    recordedValues = values;
+  }
+
+  @Override
   public void handleResult(Result result) {
     if (sequence == null || !(result instanceof Result.Failed)) {
       acceptResult(result);
@@ -156,6 +166,7 @@ final class ObjectCall implements ResultHandler {
   private @Nullable Object repeatInCaller() {
     ObjectCall repeated =
         new ObjectCall(client, procedure, target, arguments, isBlocking, failsFast);
+    repeated.recordedValues = recordedValues;
     repeated.send();
     return repeated.pending.await();
   }

@@ -20,6 +20,7 @@ import lockstep.handle.PutOptions;
 import lockstep.handle.ReferenceHandle;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.value.Handle;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ final class TransactionRequest implements ResultHandler {
   private final TransactionDeliveries deliveries;
   private final CapturedCall captured;
   private final PendingResult<@Nullable Object> pending;
+
+  /** What the runs of earlier submissions have recorded. */
+  private @Nullable RecordedValues recordedValues;
 
   /** An unknown outcome can be resolved repeatedly, but its outputs are emitted once. */
   private boolean isResultDecoded;
@@ -91,7 +95,10 @@ final class TransactionRequest implements ResultHandler {
       }
       Calls.requireOneCluster(client, captured);
       runtime.submitInterruptibly(
-          deliveries.createOperation(keys, getPutChannels()), captured.bundle(), pending, this);
+          deliveries.createOperation(keys, getPutChannels()).withRecordedValues(recordedValues),
+          captured.bundle(),
+          pending,
+          this);
     } catch (Throwable e) {
       deliveries.unpinLeases(null);
       throw e;
@@ -149,6 +156,11 @@ final class TransactionRequest implements ResultHandler {
   }
 
   @Override
+  public void handleRecordedValues(RecordedValues values) {
+    recordedValues = values;
+  }
+
+  @Override
   public void handleResult(Result result) {
     pending.complete(() -> finish(result));
   }
@@ -186,6 +198,7 @@ final class TransactionRequest implements ResultHandler {
         CapturedCall extended =
             Calls.addRequestedClasses(captured, null, body.bindingFrame(), body.isBlocking());
         resubmission = new TransactionRequest(client, body, prediction, extended);
+        resubmission.recordedValues = recordedValues;
       }
     } finally {
       // The resubmission has its own pins by now, so no consumer decides between the two.

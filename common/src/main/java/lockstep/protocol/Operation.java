@@ -37,7 +37,7 @@ public sealed interface Operation {
         || (this instanceof PutAll put && !put.values().isEmpty());
   }
 
-  /** Returns about the size of the names in this operation. */
+  /** Returns about the size of the names and recorded values in this operation. */
   default int countNameBytes() {
     if (!(this instanceof Transact transact)) {
       ChannelOperation use = asChannelOperation();
@@ -50,7 +50,8 @@ public sealed interface Operation {
     for (int index = 0; index < transact.unadmittedPuts().size(); index++) {
       byteCount += transact.unadmittedPuts().get(index).channel().getBytes().length + Short.BYTES;
     }
-    return byteCount;
+    RecordedValues values = transact.recordedValues();
+    return byteCount + (values == null ? 0 : values.estimateHeapBytes());
   }
 
   /** Returns the size of the call or the channel value that this operation carries. */
@@ -79,6 +80,7 @@ public sealed interface Operation {
    * @param areKeysPredicted whether the call may leave its key unused, even if it has just one
    * @param unadmittedPuts the earlier puts of the client, which the call must not overtake
    * @param furtherDeliveries the other deliveries that it may use, which are acquired once it does
+   * @param recordedValues those of {@link Result.RejectedAfterRun}, if this is a resubmission
    */
   @Tag(0)
   record Transact(
@@ -89,8 +91,30 @@ public sealed interface Operation {
       boolean isOrdered,
       boolean areKeysPredicted,
       List<UnadmittedPuts> unadmittedPuts,
-      List<DeliveryId> furtherDeliveries)
+      List<DeliveryId> furtherDeliveries,
+      @Nullable RecordedValues recordedValues)
       implements Operation {
+    public Transact(
+        Call call,
+        List<ObjectName> keys,
+        List<DeliveryId> deliveries,
+        List<ObjectName> putChannels,
+        boolean isOrdered,
+        boolean areKeysPredicted,
+        List<UnadmittedPuts> unadmittedPuts,
+        List<DeliveryId> furtherDeliveries) {
+      this(
+          call,
+          keys,
+          deliveries,
+          putChannels,
+          isOrdered,
+          areKeysPredicted,
+          unadmittedPuts,
+          furtherDeliveries,
+          null);
+    }
+
     public Transact(
         Call call,
         List<ObjectName> keys,
@@ -117,12 +141,36 @@ public sealed interface Operation {
           isOrdered,
           areKeysPredicted,
           unadmittedPuts,
-          furtherDeliveries);
+          furtherDeliveries,
+          recordedValues);
     }
 
     public Transact withPredictedKeys() {
       return new Transact(
-          call, keys, deliveries, putChannels, isOrdered, true, unadmittedPuts, furtherDeliveries);
+          call,
+          keys,
+          deliveries,
+          putChannels,
+          isOrdered,
+          true,
+          unadmittedPuts,
+          furtherDeliveries,
+          recordedValues);
+    }
+
+    public Transact withRecordedValues(@Nullable RecordedValues values) {
+      return values == null
+          ? this
+          : new Transact(
+              call,
+              keys,
+              deliveries,
+              putChannels,
+              isOrdered,
+              areKeysPredicted,
+              unadmittedPuts,
+              furtherDeliveries,
+              values);
     }
 
     /**
@@ -143,7 +191,8 @@ public sealed interface Operation {
           isOrdered,
           areKeysPredicted,
           puts,
-          furtherDeliveries);
+          furtherDeliveries,
+          recordedValues);
     }
   }
 

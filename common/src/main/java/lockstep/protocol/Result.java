@@ -22,9 +22,31 @@ public sealed interface Result {
     } else if (this instanceof Failed failed) {
       byte[] exception = failed.exception();
       return failed.message().length() + (exception == null ? 0 : exception.length);
+    } else if (this instanceof RejectedAfterRun rejected) {
+      return rejected.rejection().countPayloadBytes() + rejected.values().estimateHeapBytes();
     }
     return 0;
   }
+
+  /** A result without an effect. */
+  sealed interface Rejection extends Result {
+    /** Returns whether a client may submit a call with this result again, as a new request. */
+    default boolean allowsResubmission() {
+      return true;
+    }
+
+    /** Returns this result with the {@code values} that a resubmission must repeat, if any. */
+    default Result attachValues(@Nullable RecordedValues values) {
+      return values != null && allowsResubmission() ? new RejectedAfterRun(this, values) : this;
+    }
+  }
+
+  /**
+   * The {@code rejection} of a call whose runs have used random numbers or the clock. A
+   * resubmission passes {@code values} as {@link Operation.Transact#recordedValues}.
+   */
+  @Tag(27)
+  record RejectedAfterRun(Rejection rejection, RecordedValues values) implements Result {}
 
   /** The operation took effect and has no value. */
   @Tag(0)
@@ -41,9 +63,16 @@ public sealed interface Result {
    *     {@code DELIVERY_REVOKED}, a {@link CallResult} that lists the revoked deliveries
    */
   @Tag(2)
-  record Failed(FailureKind kind, String message, byte @Nullable [] exception) implements Result {
+  record Failed(FailureKind kind, String message, byte @Nullable [] exception)
+      implements Rejection {
     public Failed(FailureKind kind, String message) {
       this(kind, message, null);
+    }
+
+    /** A refusal with an {@code exception} is the request for a class. */
+    @Override
+    public boolean allowsResubmission() {
+      return kind == FailureKind.FUNCTION_REJECTED && exception != null;
     }
   }
 
@@ -53,14 +82,14 @@ public sealed interface Result {
 
   /** Like {@link NotApplied}, for a transaction that had to wait for room in {@code channel}. */
   @Tag(20)
-  record ChannelFull(ObjectName channel) implements Result {}
+  record ChannelFull(ObjectName channel) implements Rejection {}
 
   /**
    * Like {@link NotApplied}, for a poll, an offer or a fail-fast transaction that {@code shard}
    * would hold up.
    */
   @Tag(25)
-  record ShardUnreachable(int shard) implements Result {}
+  record ShardUnreachable(int shard) implements Rejection {}
 
   /** A forced recovery has lost the result of a transaction, which may have taken effect. */
   @Tag(120)

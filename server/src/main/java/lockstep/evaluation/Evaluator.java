@@ -2,8 +2,6 @@ package lockstep.evaluation;
 
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
-import lockstep.protocol.RecordedValues;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs shipped calls. One instance serves all event loops of a node, so it is thread-safe. Only a
@@ -30,15 +28,4 @@ public interface Evaluator {
    * throws because of the call's content, and has no effect besides its result.
    */
   Evaluation evaluate(Call call, TransactionInput input);
-
-  /**
-   * Returns the seed and the clock readings that further runs of this instance of {@code call}
-   * repeat, or null if no run has used either.
-   */
-  default @Nullable RecordedValues findRecordedValues(Call call) {
-    return null;
-  }
-
-  /** Makes the runs of this instance of {@code call} repeat the {@code values} of another one. */
-  default void restoreRecordedValues(Call call, RecordedValues values) {}
 }

@@ -1,8 +1,11 @@
 package lockstep.evaluation;
 
 import java.util.List;
+import java.util.UUID;
+import lockstep.protocol.CallSeeds;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.StoredObject;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,16 @@ public interface TransactionInput {
   default long getTimeoutMillis() {
     return Long.MAX_VALUE;
   }
+
+  /** Returns the seed of the call, and the clock samples of its earlier runs. */
+  default RecordedValues getRecordedValues() {
+    UUID seed = CallSeeds.createSeed();
+    return new RecordedValues(
+        seed.getMostSignificantBits(), seed.getLeastSignificantBits(), List.of());
+  }
+
+  /** Receives the next result of {@link #getRecordedValues}, after a run that has called that. */
+  default void setRecordedValues(RecordedValues values) {}
 
   /** Whether a run may put on a channel. */
   enum PutAccess {

@@ -11,10 +11,7 @@ import lockstep.evaluation.TransactionInput;
 import lockstep.memory.MemoryBudget;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
-import lockstep.protocol.RecordedValues;
 import lockstep.sandbox.guard.Budget;
-import lockstep.sandbox.guard.RunEnvironment;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs shipped calls in an isolated, instrumented copy of Clojure, which all evaluators of a JVM
@@ -59,16 +56,6 @@ public final class SandboxEvaluator implements Evaluator {
   @Override
   public Evaluation evaluate(Call call, TransactionInput input) {
     return isolatedEvaluator.join().evaluate(call, input);
-  }
-
-  @Override
-  public @Nullable RecordedValues findRecordedValues(Call call) {
-    return RunEnvironment.findRecordedValues(call.payload());
-  }
-
-  @Override
-  public void restoreRecordedValues(Call call, RecordedValues values) {
-    RunEnvironment.restoreRecordedValues(call.payload(), values);
   }
 
   private Evaluator createIsolatedEvaluator(

@@ -57,6 +57,7 @@ public sealed interface LinkMessage {
    * @param basis why the sender coordinates the attempt
    * @param maxValueBytes the size of the values for which the coordinator has memory
    * @param canOmit whether a repeated grant may omit shared values, as the first does
+   * @param recordedValues for the origin, what the runs of the attempt have recorded
    */
   @Tag(30)
   record Propose(
@@ -66,7 +67,8 @@ public sealed interface LinkMessage {
       List<ObjectName> turnChannels,
       RouteBasis basis,
       long maxValueBytes,
-      boolean canOmit)
+      boolean canOmit,
+      @Nullable RecordedValues recordedValues)
       implements LinkMessage {}
 
   /**
@@ -116,7 +118,8 @@ public sealed interface LinkMessage {
    * @param canQueueOnStuckKey whether an attempt on one key keeps its rank if that is stuck
    * @param maxGuessCount how many names a run may add beyond the first that it misses
    * @param allDeliveries those of the call if {@code footprint} lacks some, and otherwise empty
-   * @param recordedValues those of the call's earlier runs, on any shard
+   * @param recordedValues the seed, and the clock samples of earlier runs. It can be null only if
+   *     the origin is the coordinator
    */
   @Tag(34)
   record Forward(
@@ -135,12 +138,7 @@ public sealed interface LinkMessage {
 
   /** Answers a {@link Forward} whose attempt has ended with no effect. */
   @Tag(35)
-  record Declined(
-      RequestId request,
-      int forwardNumber,
-      AbortCause cause,
-      @Nullable RecordedValues recordedValues)
-      implements LinkMessage {}
+  record Declined(RequestId request, int forwardNumber, AbortCause cause) implements LinkMessage {}
 
   /** Asks for {@link PutsAppended} on an attempt whose puts are among the first commands. */
   @Tag(36)

@@ -23,6 +23,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectKind;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import org.junit.jupiter.api.Test;
@@ -53,19 +55,30 @@ class SandboxEvaluatorTest {
   }
 
   @Test
-  void copyOfACallRepeatsTheRestoredSeedAndClockReadings() {
+  void runRepeatsTheSeedAndClockReadingsOfItsInput() {
     Call call =
         sandbox.loadBundle(
             encodeSwap(
                 compile("(fn [_] [(rand) (random-uuid) (System/nanoTime) (System/nanoTime)])")));
     Evaluator evaluator = sandbox.evaluator;
-    assertThat(evaluator.findRecordedValues(call)).isNull();
-    Object expected = getResult(evaluator.evaluate(call, createInput(0L)));
-
-    Call copy = new Call(call.bundleId(), call.payload().clone());
-    assertThat(getResult(evaluator.evaluate(copy, createInput(0L)))).isNotEqualTo(expected);
-    evaluator.restoreRecordedValues(copy, evaluator.findRecordedValues(call));
-    assertThat(getResult(evaluator.evaluate(copy, createInput(0L)))).isEqualTo(expected);
+    AtomicReference<RecordedValues> values =
+        new AtomicReference<>(new RecordedValues(1, 2, List.of()));
+    TransactionInput atom = createInput(0L);
+    TransactionInput input =
+        (TransactionInput)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TransactionInput.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getRecordedValues" -> values.get();
+                      case "setRecordedValues" -> values.getAndSet((RecordedValues) arguments[0]);
+                      default -> method.invoke(atom, arguments);
+                    });
+    Object expected = getResult(evaluator.evaluate(call, input));
+    assertThat(values.get().clockSamples()).hasSize(2);
+    assertThat(getResult(evaluator.evaluate(call, atom))).isNotEqualTo(expected);
+    assertThat(getResult(evaluator.evaluate(call, input))).isEqualTo(expected);
   }
 
   @Test

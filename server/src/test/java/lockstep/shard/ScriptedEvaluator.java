@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +48,7 @@ final class ScriptedEvaluator implements Evaluator {
   private final Set<BundleId> loadedBundles = new HashSet<>();
   private final List<Runnable> pendingLoads = new ArrayList<>();
 
-  /** Keyed by the identity of a call's payload, as in the sandbox. */
-  private final IdentityHashMap<byte[], RecordedValues> recordedValues = new IdentityHashMap<>();
-
-  private long seedCount;
+  private long sampleCount;
   boolean isLoadingPaused;
   int runCount;
 
@@ -109,16 +105,6 @@ final class ScriptedEvaluator implements Evaluator {
     }
   }
 
-  @Override
-  public RecordedValues findRecordedValues(Call call) {
-    return recordedValues.get(call.payload());
-  }
-
-  @Override
-  public void restoreRecordedValues(Call call, RecordedValues values) {
-    recordedValues.put(call.payload(), values);
-  }
-
   /** What a {@link Body} can do. */
   final class Run {
     private final Call call;
@@ -139,10 +125,15 @@ final class ScriptedEvaluator implements Evaluator {
       this.input = input;
     }
 
-    long readSeed() {
-      return recordedValues
-          .computeIfAbsent(call.payload(), payload -> new RecordedValues(0, ++seedCount, List.of()))
-          .lowSeedBits();
+    /** Returns the seed and a first clock reading, which differs whenever it is sampled anew. */
+    RecordedValues readRecordedValues() {
+      RecordedValues values = input.getRecordedValues();
+      if (values.clockSamples().isEmpty()) {
+        values =
+            new RecordedValues(values.highSeedBits(), values.lowSeedBits(), List.of(++sampleCount));
+      }
+      input.setRecordedValues(values);
+      return values;
     }
 
     /** Returns the value of {@code name}, which is empty for an absent object. */

@@ -219,7 +219,11 @@ final class CallRequest extends Request {
 
   @Override
   protected void handleResult(Result result) {
-    if (result instanceof Result.OutcomeLost) {
+    if (result instanceof Result.RejectedAfterRun rejected) {
+      setOperation(getTransact().withRecordedValues(rejected.values()));
+      reportRecordedValues(rejected.values());
+      handleResult(rejected.rejection());
+    } else if (result instanceof Result.OutcomeLost) {
       failAsUnresolvable("a forced recovery lost the result of the transaction");
     } else if (!(result instanceof Result.ChannelFull
         || result instanceof Result.ShardUnreachable)) {

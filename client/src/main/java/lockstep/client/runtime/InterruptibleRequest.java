@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class InterruptibleRequest implements ResultHandler {
   @Override
   public boolean areKeysPredicted() {
     return handler.areKeysPredicted();
+  }
+
+  @Override
+  public void handleRecordedValues(RecordedValues values) {
+    handler.handleRecordedValues(values);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,13 @@ public class Request extends ClientCommand implements Cancellable {
       handler = null;
       commands.complete(this, () -> pendingHandler.handleResult(result));
       handleCompletion();
+    }
+  }
+
+  /** See {@link ResultHandler#handleRecordedValues}. */
+  protected final void reportRecordedValues(RecordedValues values) {
+    if (handler != null) {
+      handler.handleRecordedValues(values);
     }
   }
 

@@ -1,8 +1,9 @@
 package lockstep.client.session;
 
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 
-/** Receives the outcome of one request. Exactly one method is called, once, on the event loop. */
+/** Receives the outcome of one request. It gets one result or failure, on the event loop. */
 public interface ResultHandler extends FailureHandler {
   /** The shard answered. {@code result} is never {@link Result.NotApplied}. */
   void handleResult(Result result);
@@ -16,6 +17,9 @@ public interface ResultHandler extends FailureHandler {
   default boolean areKeysPredicted() {
     return false;
   }
+
+  /** Precedes a result after which a resubmission of the call must repeat {@code values}. */
+  default void handleRecordedValues(RecordedValues values) {}
 
   /** Returns a handler that runs {@code action} whatever the outcome. */
   static ResultHandler onCompletion(Runnable action) {

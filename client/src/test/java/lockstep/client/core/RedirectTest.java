@@ -14,6 +14,7 @@ import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,26 @@ class RedirectTest {
   @ValueSource(strings = {"key", "delivery", "channel"})
   void transactionLeavesTheShardOfAPredictedName(String kind) {
     checkRedirectOfPrediction(kind);
+  }
+
+  @Test
+  void resubmissionCarriesTheRecordedValues() {
+    handler.areKeysPredicted = true;
+    cluster.client.submit(TRANSACTION, null, SECONDS.toNanos(30), handler);
+    cluster.advanceMillis(0);
+    ClientMessage.Request request = acceptRequest();
+    neededShard = 1 - request.shard();
+    RecordedValues values = new RecordedValues(1, 2, List.of(3L));
+    leader.send(
+        new ServerMessage.Reply(
+            request.shard(),
+            request.sessionId(),
+            request.sequence(),
+            CommitReceipt.NONE,
+            new Result.ShardUnreachable(neededShard).attachValues(values)));
+    answerProbe();
+    assertThat(((Operation.Transact) acceptRequest().operation()).recordedValues())
+        .isEqualTo(values);
   }
 
   @Test

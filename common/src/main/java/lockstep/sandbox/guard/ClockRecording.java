@@ -22,12 +22,12 @@ final class ClockRecording {
     Arrays.setAll(samples, earlierSamples::get);
   }
 
-  synchronized List<Long> listSamples() {
+  List<Long> listSamples() {
     return Arrays.stream(samples, 0, sampleCount).boxed().toList();
   }
 
   /** Returns reading {@code readingIndex} of a run, which has made all earlier readings. */
-  synchronized long getReading(long readingIndex) {
+  long getReading(long readingIndex) {
     int sampleIndex =
         (int) Math.min(readingIndex, READINGS_PER_SAMPLE - 1 + readingIndex / READINGS_PER_SAMPLE);
     if (sampleIndex == sampleCount) {

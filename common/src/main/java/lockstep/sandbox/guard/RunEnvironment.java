@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import lockstep.protocol.CallSeeds;
 import lockstep.protocol.CallerLocale;
 import lockstep.protocol.RecordedValues;
@@ -22,16 +24,11 @@ public final class RunEnvironment {
   private static final int IDENTITY_HASH_STREAM_INDEX = 1;
 
   /** What the runs of a call share. */
-  private record CallState(UUID seed, ClockRecording clock) {
-    CallState() {
-      this(CallSeeds.createSeed(), new ClockRecording(List.of()));
-    }
-  }
+  private record CallState(UUID seed, ClockRecording clock) {}
 
-  /** Keyed by the payload, which a shard holds for as long as it may run the call again. */
-  private static final WeakIdentityMap<CallState> CALL_STATES = new WeakIdentityMap<>();
+  /** Supplies the values of the call's earlier runs on first use. */
+  private @Nullable Supplier<RecordedValues> valueSource;
 
-  private byte @Nullable [] payload;
   private @Nullable CallState callState;
   private @Nullable UUID clientSeed;
   private @Nullable SeededRandom numbers;
@@ -54,30 +51,19 @@ public final class RunEnvironment {
     return Meter.getCurrent().getEnvironment();
   }
 
-  /**
-   * Returns what the runs of the call with this very {@code payload} have recorded, if anything.
-   */
-  public static @Nullable RecordedValues findRecordedValues(byte[] payload) {
-    CallState state = CALL_STATES.find(payload);
-    return state == null
+  /** Returns what a further run must repeat, or null if this run has used none of it. */
+  public @Nullable RecordedValues findRecordedValues() {
+    return callState == null
         ? null
         : new RecordedValues(
-            state.seed().getMostSignificantBits(),
-            state.seed().getLeastSignificantBits(),
-            state.clock().listSamples());
+            callState.seed().getMostSignificantBits(),
+            callState.seed().getLeastSignificantBits(),
+            callState.clock().listSamples());
   }
 
-  /** Makes the next runs of the call with this very {@code payload} repeat {@code values}. */
-  public static void restoreRecordedValues(byte[] payload, RecordedValues values) {
-    UUID seed = new UUID(values.highSeedBits(), values.lowSeedBits());
-    CALL_STATES.remove(payload);
-    CALL_STATES.computeIfAbsent(
-        payload, () -> new CallState(seed, new ClockRecording(values.clockSamples())));
-  }
-
-  /** Starts a run of the call that has {@code callPayload}, or with null ends the run. */
-  public void reset(byte @Nullable [] callPayload) {
-    payload = callPayload;
+  /** Starts a run that repeats the values of {@code source}, or with null ends the run. */
+  public void reset(@Nullable Supplier<RecordedValues> source) {
+    valueSource = source;
     callState = null;
     clockReadingCount = 0;
     unrepeatableOperation = null;
@@ -193,9 +179,14 @@ public final class RunEnvironment {
   }
 
   private CallState getCallState() {
-    if (callState == null) {
+    if (callState == null && valueSource == null) {
+      callState = new CallState(CallSeeds.createSeed(), new ClockRecording(List.of()));
+    } else if (callState == null) {
+      RecordedValues values = Objects.requireNonNull(valueSource).get();
       callState =
-          payload == null ? new CallState() : CALL_STATES.computeIfAbsent(payload, CallState::new);
+          new CallState(
+              new UUID(values.highSeedBits(), values.lowSeedBits()),
+              new ClockRecording(values.clockSamples()));
     }
     return callState;
   }

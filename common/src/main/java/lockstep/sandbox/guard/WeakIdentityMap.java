@@ -17,10 +17,6 @@ public final class WeakIdentityMap<V> {
     return entries.isEmpty() ? null : entries.get(new Key(object, null));
   }
 
-  void remove(Object object) {
-    entries.remove(new Key(object, null));
-  }
-
   public V computeIfAbsent(Object object, Supplier<V> valueSupplier) {
     V value = entries.get(new Key(object, null));
     if (value != null) {

@@ -28,6 +28,7 @@ import lockstep.protocol.Call;
 import lockstep.protocol.CallerLocale;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.Guard;
@@ -186,7 +187,7 @@ public final class IsolatedEvaluator implements Evaluator {
     Throwable thrown = null;
     meter.setStallListener(run);
     meter.startRun(callBudget, input.getTimeoutMillis());
-    meter.getEnvironment().reset(call.payload());
+    meter.getEnvironment().reset(input::getRecordedValues);
     meter.getEnvironment().replaceLocale(run.ownBundle.getLocale());
     try {
       evaluation = TransactionRunner.run(call, input, run);
@@ -194,8 +195,12 @@ public final class IsolatedEvaluator implements Evaluator {
       thrown = e;
     }
     String unrepeatableOperation = meter.getEnvironment().getUnrepeatableOperation();
+    RecordedValues recordedValues = meter.getEnvironment().findRecordedValues();
     boolean hasTimedOut = meter.hasTimedOut();
     thrown = endRun(meter, thrown);
+    if (recordedValues != null) {
+      input.setRecordedValues(recordedValues);
+    }
     if (cache.hasReservation()
         && !(evaluation instanceof Evaluation.NeedsBundle
             || evaluation instanceof Evaluation.NeedsKeys)) {

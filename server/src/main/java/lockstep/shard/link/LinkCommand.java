@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
 import lockstep.shard.object.ObjectWrite;
@@ -63,6 +64,15 @@ public sealed interface LinkCommand {
       return this;
     }
 
+    @Override
+    public long position() {
+      return 0;
+    }
+  }
+
+  /** Aborts a forwarded call, and gives its origin the {@code values} that its runs recorded. */
+  @Tag(6)
+  record AbortAfterRun(Apply apply, RecordedValues values) implements Decision {
     @Override
     public long position() {
       return 0;

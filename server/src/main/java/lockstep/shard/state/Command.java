@@ -10,6 +10,7 @@ import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.link.EncodedCommand;
@@ -306,10 +307,11 @@ public sealed interface Command {
 
   /** Ends the claims of an attempt that will not execute. Its request stays pending. */
   @Tag(61)
-  record Abort(long attemptId, List<Integer> participants) implements Command {
+  record Abort(long attemptId, List<Integer> participants, @Nullable RecordedValues recordedValues)
+      implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.coordinator.abortAttempt(attemptId, participants);
+      state.coordinator.abortAttempt(attemptId, participants, recordedValues);
     }
   }
 

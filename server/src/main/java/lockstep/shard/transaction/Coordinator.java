@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.BundleId;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.LinkCommand;
@@ -156,9 +157,12 @@ public final class Coordinator {
   }
 
   /** Ends the claims of an attempt, unless an earlier command of their link does. */
-  public void abortAttempt(long attemptId, List<Integer> participants) {
+  public void abortAttempt(
+      long attemptId, List<Integer> participants, @Nullable RecordedValues values) {
+    LinkCommand.Apply abort = LinkCommand.Apply.createAbort(attemptId);
     for (int participant : participants) {
-      links.sendCommand(participant, LinkCommand.Apply.createAbort(attemptId));
+      links.sendCommand(
+          participant, values == null ? abort : new LinkCommand.AbortAfterRun(abort, values));
     }
   }
 

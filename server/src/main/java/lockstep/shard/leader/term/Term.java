@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.ShardMap;
 import lockstep.shard.LeaderContext;
@@ -174,6 +175,11 @@ public final class Term {
         ? null
         : "no server has issued this client's receipt for log index %d of shard %d"
             .formatted(receipt.index(), shard);
+  }
+
+  /** Returns the values before the first run of request {@code sequence} of an open session. */
+  public RecordedValues createInitialValues(long sessionId, long sequence) {
+    return RecordedValues.createInitial(state.sessions.getSession(sessionId).getNonce(), sequence);
   }
 
   public long takeAttemptId() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.List;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
@@ -76,6 +77,9 @@ final class Attempt extends Ticket {
   /** The code of the call, which the shard may evict while the attempt waits. */
   byte @Nullable [] bundle;
 
+  /** What the runs of this attempt have recorded, which its origin gets before its claim ends. */
+  @Nullable RecordedValues recordedValues;
+
   int step;
   int discoveryCount;
   int fetchCount;
@@ -115,6 +119,18 @@ final class Attempt extends Ticket {
   @Override
   protected boolean isRemote() {
     return false;
+  }
+
+  /** Returns null only for a request of this shard whose runs have recorded nothing. */
+  @Nullable RecordedValues findRecordedValues() {
+    return recordedValues != null ? recordedValues : job.recordedValues();
+  }
+
+  void setRecordedValues(RecordedValues values) {
+    recordedValues = values;
+    if (localRequest != null) {
+      localRequest.setRecordedValues(values);
+    }
   }
 
   List<DeliveryId> getCallDeliveries() {

@@ -26,6 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs calls, and commits their outcomes. */
 public final class CallRunner {
+  /**
+   * What {@link #tryRunLocally} has learned about a call that it could not complete.
+   *
+   * @param addition what the call needs beyond its footprint
+   */
+  public record Discovery(Footprint addition, @Nullable RecordedValues recordedValues) {
+    public static final Discovery NONE = new Discovery(Footprint.EMPTY, null);
+  }
+
   private final Term term;
   private final ObjectTable objectTable;
   private final ChannelTable channelTable;
@@ -72,18 +81,6 @@ public final class CallRunner {
         attempt);
   }
 
-  /** See {@link Evaluator#findRecordedValues}. */
-  public @Nullable RecordedValues findRecordedValues(Call call) {
-    return evaluator.findRecordedValues(call);
-  }
-
-  /** Makes {@code call} repeat the {@code values} of its runs on another shard, if it had any. */
-  public void restoreRecordedValues(Call call, @Nullable RecordedValues values) {
-    if (values != null) {
-      evaluator.restoreRecordedValues(call, values);
-    }
-  }
-
   Evaluation evaluateCall(Call call, TransactionView view) {
     Evaluation evaluation = evaluator.evaluate(call, view);
     if (!(evaluation instanceof Evaluation.Completed completed)) {
@@ -112,9 +109,9 @@ public final class CallRunner {
    * Completes request {@code sequence} in one step if all it uses is on this shard and free.
    *
    * @param run the open run of the preceding requests, which this one joins or ends
-   * @return null if it did, and otherwise what the call needs beyond {@code footprint}
+   * @return null if it did
    */
-  public @Nullable Footprint tryRunLocally(
+  public @Nullable Discovery tryRunLocally(
       long sessionId,
       long sequence,
       Operation.Transact operation,
@@ -123,7 +120,7 @@ public final class CallRunner {
       @Nullable SwapRun run) {
     if (!isLocalAndFree(footprint)) {
       endRun(run);
-      return Footprint.EMPTY;
+      return Discovery.NONE;
     }
     Call call = operation.call();
     TransactionView view =
@@ -136,7 +133,7 @@ public final class CallRunner {
             footprint.deliveries(),
             null);
     view.setTimeoutMillis(timeoutMillis);
-    view.setUnadmittedPuts(operation.unadmittedPuts());
+    view.setRequest(sessionId, sequence, operation);
     view.setPrecedingRun(run);
     Evaluation evaluation = evaluateCall(call, view);
     if (evaluation instanceof Evaluation.Completed completed
@@ -149,14 +146,17 @@ public final class CallRunner {
       term.rejectRequest(sessionId, sequence, new Result.NotApplied());
       return null;
     } else if (view.needsMissingDelivery(evaluation)) {
-      return new Footprint(List.of(), operation.furtherDeliveries(), List.of());
+      return new Discovery(
+          new Footprint(List.of(), operation.furtherDeliveries(), List.of()), view.recordedValues);
     } else if (evaluation instanceof Evaluation.Failed failed) {
-      term.rejectRequest(sessionId, sequence, failed.failure());
+      term.rejectRequest(sessionId, sequence, failed.failure().attachValues(view.recordedValues));
       return null;
     }
-    return evaluation instanceof Evaluation.NeedsKeys needs
-        ? footprint.findAddition(needs.keys(), needs.putChannels())
-        : Footprint.EMPTY;
+    return new Discovery(
+        evaluation instanceof Evaluation.NeedsKeys needs
+            ? footprint.findAddition(needs.keys(), needs.putChannels())
+            : Footprint.EMPTY,
+        view.recordedValues);
   }
 
   private void commitLocally(

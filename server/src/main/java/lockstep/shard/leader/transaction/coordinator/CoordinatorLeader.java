@@ -90,7 +90,7 @@ public final class CoordinatorLeader {
   }
 
   public void handleForward(LinkMessage.Forward job) {
-    runner.restoreRecordedValues(job.call(), job.recordedValues());
+
     RoutedFootprint footprint = term.routeFootprint(job.footprint());
     if (job.footprint().putChannels().isEmpty() && footprint.findPart(term.shard).isEmpty()) {
       selector.reportMovedKeys(job.request().origin(), job.footprint().keys());
@@ -148,7 +148,7 @@ public final class CoordinatorLeader {
     // The origin's claim binds the request. Any other can stem from a late copy of the proposal.
     if (!withheldResults.isWithheldFrom(participant, attemptId)
         && sequencer.canSendDecision(participant)) {
-      term.appendCommand(new Command.Abort(attemptId, List.of(participant)));
+      term.appendCommand(new Command.Abort(attemptId, List.of(participant), null));
     }
   }
 
@@ -456,13 +456,16 @@ public final class CoordinatorLeader {
   private void declineJob(LinkMessage.Forward job, LinkMessage.AbortCause cause) {
     term.context.sendToShard(
         job.request().origin(),
-        new LinkMessage.Declined(
-            job.request(), job.forwardNumber(), cause, runner.findRecordedValues(job.call())));
+        new LinkMessage.Declined(job.request(), job.forwardNumber(), cause));
   }
 
   private void appendAbort(Attempt attempt) {
     if (attempt.parts.length > 0) {
-      term.appendCommand(new Command.Abort(attempt.getId(), attempt.listParticipants()));
+      term.appendCommand(
+          new Command.Abort(
+              attempt.getId(),
+              attempt.listParticipants(),
+              attempt.localRequest == null ? attempt.recordedValues : null));
     }
   }
 

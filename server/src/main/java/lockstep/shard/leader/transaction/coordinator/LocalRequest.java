@@ -1,5 +1,6 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import lockstep.protocol.RecordedValues;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.Footprint;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public interface LocalRequest {
 
   /** Returns the attempt in which this shard coordinates the transaction, or 0 if there is none. */
   long getLocalAttemptId();
+
+  /** Keeps what a run has recorded for the next attempt. */
+  void setRecordedValues(RecordedValues values);
 
   /** Like {@link LinkMessage.UsedNames}. */
   void recordUsedNames(Footprint names);

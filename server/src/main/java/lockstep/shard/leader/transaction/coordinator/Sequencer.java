@@ -286,7 +286,8 @@ public final class Sequencer implements Retransmitter.Sender {
             UNRESERVED_BYTES_PER_ATTEMPT / attempt.parts.length
                 + UNRESERVED_BYTES_PER_KEY * part.objects.length
                 + part.countReservedBytes(),
-            canOmit));
+            canOmit,
+            request.origin() == part.shard ? attempt.recordedValues : null));
   }
 
   void handleVote(Attempt attempt, long rank) {

@@ -12,6 +12,8 @@ import lockstep.evaluation.TransactionInput.PutAccess;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
@@ -90,6 +92,12 @@ final class TransactionView implements TransactionInput {
 
   private List<UnadmittedPuts> unadmittedPuts;
   private @Nullable SwapRun precedingRun;
+  private long sessionId;
+  private long sequence;
+
+  /** For a run without an attempt. Null until the call has used random numbers or the clock. */
+  @Nullable RecordedValues recordedValues;
+
   private long timeoutMillis = Long.MAX_VALUE;
 
   /** {@code attempt} is null for a transaction that runs on free keys of this shard. */
@@ -122,8 +130,32 @@ final class TransactionView implements TransactionInput {
   }
 
   /** For a run without an attempt. */
-  void setUnadmittedPuts(List<UnadmittedPuts> puts) {
-    unadmittedPuts = puts;
+  void setRequest(long requestSessionId, long requestSequence, Operation.Transact operation) {
+    sessionId = requestSessionId;
+    sequence = requestSequence;
+    unadmittedPuts = operation.unadmittedPuts();
+    recordedValues = operation.recordedValues();
+  }
+
+  @Override
+  public RecordedValues getRecordedValues() {
+    RecordedValues values = attempt == null ? recordedValues : attempt.findRecordedValues();
+    if (values != null) {
+      return values;
+    }
+    return attempt == null
+        ? term.createInitialValues(sessionId, sequence)
+        : term.createInitialValues(
+            attempt.job.request().sessionId(), attempt.job.request().sequence());
+  }
+
+  @Override
+  public void setRecordedValues(RecordedValues values) {
+    if (attempt == null) {
+      recordedValues = values;
+    } else {
+      attempt.setRecordedValues(values);
+    }
   }
 
   /** Makes the run see the uncommitted writes of {@code run}. */

@@ -107,13 +107,13 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       long exchangedBytes,
       @Nullable SwapRun run) {
     Footprint footprint = predictions.filterPrediction(operation);
-    Footprint addition =
+    CallRunner.Discovery discovery =
         operation.isOrdered()
                 && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
-            ? Footprint.EMPTY
+            ? CallRunner.Discovery.NONE
             : runner.tryRunLocally(
                 session.getId(), sequence, operation, footprint, timeoutMillis, run);
-    if (addition == null) {
+    if (discovery == null) {
       return;
     }
     RunningTransaction transaction =
@@ -126,7 +126,10 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             failsFast,
             bundles.findContent(operation.call()),
             exchangedBytes);
-    transaction.footprint = footprint.merge(addition);
+    transaction.footprint = footprint.merge(discovery.addition());
+    if (discovery.recordedValues() != null) {
+      transaction.setRecordedValues(discovery.recordedValues());
+    }
     gateway.deferRequest(session, sequence, transaction);
     if (operation.isOrdered()) {
       orderedCalls.addCall(transaction);
@@ -229,7 +232,10 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             ? term.shard
             : selector.selectCoordinator(transaction.footprint, match);
     RecordedValues recordedValues =
-        shard == term.shard ? null : runner.findRecordedValues(transaction.operation.call());
+        shard == term.shard || transaction.recordedValues != null
+            ? transaction.recordedValues
+            : term.createInitialValues(
+                transaction.request.sessionId(), transaction.request.sequence());
     LinkMessage.Forward job = transaction.createJob(footprint.getNames(), recordedValues);
     if (shard == term.shard) {
       waitQueue.changeState(
@@ -284,6 +290,17 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     }
   }
 
+  /** Keeps the {@code values} that the runs of an attempt of {@code source} have recorded. */
+  public void handleRecordedValues(
+      RequestId request, int source, long attemptId, RecordedValues values) {
+    RunningTransaction transaction = findTransaction(request);
+    if (transaction != null
+        && transaction.state instanceof Bound bound
+        && bound.isAttempt(source, attemptId)) {
+      transaction.setRecordedValues(values);
+    }
+  }
+
   public void handleUsedNames(LinkMessage.UsedNames message) {
     RunningTransaction transaction = findTransaction(message.request());
     if (transaction != null) {
@@ -296,7 +313,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     if (transaction == null || transaction.forwardCount != declined.forwardNumber()) {
       return;
     }
-    runner.restoreRecordedValues(transaction.operation.call(), declined.recordedValues());
+
     if (transaction.state instanceof Bound bound && bound.coordinator == source) {
       bound.abortCause = declined.cause();
     } else if (transaction.state instanceof Forwarded forwarded
@@ -312,7 +329,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       dispatchTransaction(transaction);
       return;
     } else if (cause.failure() != null) {
-      term.rejectRequest(transaction.request, cause.failure());
+      term.rejectRequest(
+          transaction.request, cause.failure().attachValues(transaction.recordedValues));
       return;
     } else if (transaction.predecessor != null) {
       waitQueue.changeState(transaction, new Waiting(Cause.PREDECESSOR));
@@ -360,7 +378,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       return;
     } else if (fullChannel != null
         && UnadmittedPuts.findPuts(transaction.operation.unadmittedPuts(), fullChannel) != null) {
-      term.rejectRequest(transaction.request, new Result.ChannelFull(fullChannel));
+      term.rejectRequest(
+          transaction.request,
+          new Result.ChannelFull(fullChannel).attachValues(transaction.recordedValues));
       return;
     } else if (fullChannel == null
         && parked.tryFailFast(transaction, /* isStuckRemotely= */ false)) {

@@ -117,7 +117,10 @@ final class ParkedTransactions {
             .filter(candidate -> !term.context.isShardReachable(candidate))
             .findFirst();
     shard.ifPresent(
-        lost -> term.rejectRequest(transaction.request, new Result.ShardUnreachable(lost)));
+        lost ->
+            term.rejectRequest(
+                transaction.request,
+                new Result.ShardUnreachable(lost).attachValues(transaction.recordedValues)));
     return shard.isPresent();
   }
 

@@ -59,6 +59,9 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   /** Halves whenever guesses had to be dropped, so that the call ends up using none. */
   private int maxGuessCount = Limits.MAX_TRANSACTION_KEYS;
 
+  /** Null until a run, of any submission, has used random numbers or the clock. */
+  @Nullable RecordedValues recordedValues;
+
   /** Whether a coordinator must no longer reroute the transaction for a busy key. */
   boolean isRetry;
 
@@ -96,13 +99,14 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     this.operation = operation;
     this.prediction = prediction;
     footprint = prediction;
+    recordedValues = operation.recordedValues();
     this.failsFast = failsFast;
     this.bundle = bundle;
     this.exchangedBytes = exchangedBytes;
   }
 
   /** Returns the message that gives the transaction to its next coordinator, on {@code names}. */
-  LinkMessage.Forward createJob(Footprint names, @Nullable RecordedValues recordedValues) {
+  LinkMessage.Forward createJob(Footprint names, @Nullable RecordedValues values) {
     List<DeliveryId> deliveries = operation.listAllDeliveries();
     return new LinkMessage.Forward(
         request,
@@ -115,7 +119,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
         !failsFast && !operation.areKeysPredicted(),
         maxGuessCount,
         names.deliveries().size() < deliveries.size() ? deliveries : List.of(),
-        recordedValues);
+        values);
   }
 
   /** Updates {@link #footprint} from the runs of an aborted attempt. */
@@ -217,6 +221,15 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   @Override
   public long getLocalAttemptId() {
     return state instanceof TransactionState.Local local ? local.attemptId() : 0;
+  }
+
+  /** A delayed proposal can carry a prefix of the samples that have already arrived. */
+  @Override
+  public void setRecordedValues(RecordedValues values) {
+    if (recordedValues == null
+        || values.clockSamples().size() > recordedValues.clockSamples().size()) {
+      recordedValues = values;
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
@@ -173,6 +174,7 @@ public final class ParticipantLeader implements Retransmitter.Sender {
     }
     attempt.maxValueBytes = message.maxValueBytes();
     attempt.turnChannels = message.turnChannels();
+    returnValues(attempt, message.recordedValues());
     if (isNew) {
       selector.countAttempt(proposal.footprint(), message.basis(), source);
       queueAttempt(attempt, false);
@@ -192,6 +194,13 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       sendGrant(attempt, message.canOmit());
     } else {
       sendVote(attempt);
+    }
+  }
+
+  /** Only a proposal or a decision ends a claim, so the origin misses the values of no run. */
+  private void returnValues(RemoteAttempt attempt, @Nullable RecordedValues values) {
+    if (values != null && attempt.request != null) {
+      origin.handleRecordedValues(attempt.request, attempt.coordinator, attempt.getId(), values);
     }
   }
 
@@ -343,6 +352,9 @@ public final class ParticipantLeader implements Retransmitter.Sender {
       return;
     } else if (attempt.isHolding()) {
       selector.recordGrantDuration(term.context.nanoTime() - attempt.startNanos);
+    }
+    if (decision instanceof LinkCommand.AbortAfterRun abort) {
+      returnValues(attempt, abort.values());
     }
     removeAttempt(attempt);
     if (decision instanceof LinkCommand.Complete complete && complete.result() == null) {
