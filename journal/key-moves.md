@@ -84,3 +84,8 @@ Transfers among 24 refs, 12 of them watched, ran with that mover in these cases:
 
 From reading, and not reproduced: a `Copy` ignores shortages and congestion, so a scan of many keys that have grown to megabytes at their pool
 can double their memory. In one attempt with 70 keys of 4 MB, all but 5 returned home before they had grown.
+
+## A key that grows in its pool
+
+A read sends a `Copy` to the home whatever its memory, so keys that had grown to megabytes in a pool could double their memory in one scan.
+Refusing the copy would fail reads in a shortage. Instead a key above 128 KiB returns at the next tick, which bounds what the home has not counted.

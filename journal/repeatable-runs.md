@@ -13,13 +13,24 @@ of the time, 35 random picks "used more than 2048 keys", and a name from `random
 | The server asks for a seed when code needs one | The further round trip reorders `swap-async!` calls. |
 | **A seed in transactions only; the server records its clock readings and replays them** | Chosen. |
 
-A lone `swap!` carries nothing. The sandbox draws its seed on first use, and keeps it with the clock readings in a weak
-map keyed by the payload. A transaction carries 128 bits. A further submission embeds the first payload and the
+A lone `swap!` carries nothing. Its seed is its session's nonce plus its sequence number, which every leader can derive.
+A transaction carries 128 bits. A further submission embeds the first payload and the
 readings; encoding the body again had lost the bindings of `dosync-async`, and saw later changes of captured arrays.
 A forwarded call is a new payload. Once a busy key that calls discovered was no longer predicted, a branch of probability 1/2 was taken 164 times in 600,
 and the first fix kept such a call at its origin. That missed a call whose first run was on another shard and was aborted there, and it took
-the call away from the pool of its busy keys. Now the seed and the readings travel in `Forward`, and return in `Declined`.
-A failover loses the readings. It does not depend on the branch that a run took, so it biases nothing.
+the call away from the pool of its busy keys. The second fix sent the seed and the readings in `Forward` and returned them in `Declined`.
+That message can be lost, the origin can refuse a later proposal without any `Declined`, and a client resubmits after `ChannelFull`,
+`ShardUnreachable` or a request for a class. Each of these drew new values.
+
+Now the values travel with whatever lets the call run again, and the sandbox's weak map is gone:
+
+| The call can run again after | The values are in |
+|---|---|
+| A new proposal, after which the origin may refuse | `Propose` |
+| An abort | The decision, which is logged and delivered exactly once |
+| A resubmission | `RejectedAfterRun`, and then the new request. Other requests pay one presence byte |
+| A failover | Nothing. The seed is derived again, and the readings are new |
+
 
 `java.util.Random` has 48 bits of state, so ids from it would collide after about 2^24 calls. UUIDs come from SHA-256
 of the seed and a counter, and other numbers from 64 bits of state. `gensym` takes 63 bits for the same reason.

@@ -397,6 +397,21 @@ class KeyMoveTest {
   }
 
   @Test
+  void keyThatHasGrownReturnsBeforeAReadCanDoubleItsMemory() {
+    moveKey(POOL);
+    poolClient.append("x".repeat(KeyMover.MAX_OBJECT_BYTES), key);
+    fixture.runTick();
+    fixture.settle();
+    assertThat(countAdoptedKeys()).isOne();
+
+    poolClient.append("x".repeat(KeyMover.MAX_OBJECT_BYTES), key);
+    fixture.runTick();
+    fixture.settle();
+    assertThat(countAdoptedKeys()).isZero();
+    assertThat(fixture.readValue(key)).hasSize(2 * KeyMover.MAX_OBJECT_BYTES + 1);
+  }
+
+  @Test
   void keyStaysWhileItsReceiverIsSilentButCountsAsReachable() {
     for (int receiver : List.of(POOL, HOME)) {
       TestClient ownerClient = receiver == POOL ? homeClient : poolClient;

@@ -27,6 +27,12 @@ public final class KeyMover {
   /** Bounds the time for which a key is in transit. A larger one can still return home. */
   public static final int MAX_OBJECT_BYTES = 64 << 10;
 
+  /**
+   * A larger object returns home. A read copies it there even in a shortage, so this bounds the
+   * memory that the home has yet to count.
+   */
+  private static final int MAX_ADOPTED_OBJECT_BYTES = 2 * MAX_OBJECT_BYTES;
+
   /** Bounds the work of a scan's page, and the size of a pool's report. */
   public static final int MAX_MOVED_KEYS = 4096;
 
@@ -187,6 +193,11 @@ public final class KeyMover {
   }
 
   public void handleTick() {
+    for (ObjectName key : adoptedKeys.getKeys()) {
+      if (objectTable.getRecordBytes(key) > MAX_ADOPTED_OBJECT_BYTES) {
+        requestMove(key, term.shardMap.getOwner(key));
+      }
+    }
     for (ObjectName key : adoptedKeys.listLaggingKeys()) {
       if (!transport.isCongested(term.shardMap.getOwner(key))) {
         term.appendCommand(new Command.SendCopy(key, AdoptedKeys.NO_NONCE));
