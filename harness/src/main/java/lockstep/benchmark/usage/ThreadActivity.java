@@ -6,12 +6,8 @@ import java.util.Locale;
 public enum ThreadActivity {
   /** Running in user mode, which includes spinning. */
   COMPUTING,
-  /** Running in the kernel, on a thread that serves sockets. It includes receiving. */
-  SENDING,
-  /** Running in the kernel, on a thread that writes files. */
-  DISK_CPU,
-  /** Running in the kernel on any other thread, mostly to sleep and to wake threads. */
-  OTHER_KERNEL,
+  /** Running in the kernel: for sockets, for files, and to sleep and to wake threads. */
+  KERNEL,
   /** Waiting for a core. */
   RUNNABLE,
   /** Blocked until storage answers. */

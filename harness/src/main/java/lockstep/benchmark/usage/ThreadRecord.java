@@ -6,9 +6,8 @@ import java.util.regex.Pattern;
 
 /** The first and the latest counters of one thread, and the samples of its state in between. */
 final class ThreadRecord {
-  private static final Pattern SOCKET_THREAD =
-      Pattern.compile("node-\\d+-(control|network)|proxy-loop.*");
-  private static final Pattern DISK_THREAD = Pattern.compile("node-\\d+-(wal|backg.*)");
+  /** A worker syncs the WAL. Up to release 0.3 a thread of its own did. */
+  private static final Pattern DISK_THREAD = Pattern.compile("node-\\d+-(worker|wal|backg.*)");
 
   private final ThreadCounters first;
   private ThreadCounters latest;
@@ -51,18 +50,11 @@ final class ThreadRecord {
     long diskWaitNanos = computeShare(blockedNanos, diskWaitSampleCount, blockedSampleCount);
     Map<ThreadActivity, Long> nanos = new EnumMap<>(ThreadActivity.class);
     nanos.put(ThreadActivity.COMPUTING, runningNanos - kernelNanos);
-    nanos.put(getKernelActivity(), kernelNanos);
+    nanos.put(ThreadActivity.KERNEL, kernelNanos);
     nanos.put(ThreadActivity.RUNNABLE, runnableNanos);
     nanos.put(ThreadActivity.DISK_WAIT, diskWaitNanos);
     nanos.put(ThreadActivity.BLOCKED, blockedNanos - diskWaitNanos);
     return nanos;
-  }
-
-  private ThreadActivity getKernelActivity() {
-    if (SOCKET_THREAD.matcher(getName()).matches()) {
-      return ThreadActivity.SENDING;
-    }
-    return isDiskThread() ? ThreadActivity.DISK_CPU : ThreadActivity.OTHER_KERNEL;
   }
 
   private static long computeShare(long nanos, long partCount, long totalCount) {

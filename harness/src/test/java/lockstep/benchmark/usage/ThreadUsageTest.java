@@ -30,8 +30,8 @@ class ThreadUsageTest {
             Map.of(
                 40L,
                 List.of(
-                    createThread("node-2-network", ""),
-                    createThread("node-2-wal", "RRRDDDS"),
+                    createThread("node-2-control", ""),
+                    createThread("node-2-worker", "RRRDDDS"),
                     createThread("GC Thread#0", ""),
                     createThread("GC Thread#1", "")),
                 77L,
@@ -45,20 +45,25 @@ class ThreadUsageTest {
             "thread_count",
             "running_percent",
             "computing_percent",
-            "sending_percent",
-            "disk_cpu_percent",
-            "other_kernel_percent",
+            "kernel_percent",
             "runnable_percent",
             "disk_wait_percent",
             "blocked_percent")
         .containsExactly(
-            tuple("77", "all", 1, 40.0, 30.0, 0.0, 0.0, 10.0, 20.0, 0.0, 40.0),
-            tuple("77", "a) S (b", 1, 40.0, 30.0, 0.0, 0.0, 10.0, 20.0, 0.0, 40.0),
-            tuple("node-2", "all", 4, 160.0, 120.0, 10.0, 10.0, 20.0, 80.0, 30.0, 130.0),
-            tuple("node-2", "GC Thread", 2, 80.0, 60.0, 0.0, 0.0, 20.0, 40.0, 0.0, 80.0),
-            tuple("node-2", "node-2-network", 1, 40.0, 30.0, 10.0, 0.0, 0.0, 20.0, 0.0, 40.0),
-            tuple("node-2", "node-2-wal", 1, 40.0, 30.0, 0.0, 10.0, 0.0, 20.0, 30.0, 10.0));
+            tuple("77", "all", 1, 40.0, 30.0, 10.0, 20.0, 0.0, 40.0),
+            tuple("77", "a) S (b", 1, 40.0, 30.0, 10.0, 20.0, 0.0, 40.0),
+            tuple("node-2", "all", 4, 160.0, 120.0, 40.0, 80.0, 30.0, 130.0),
+            tuple("node-2", "GC Thread", 2, 80.0, 60.0, 20.0, 40.0, 0.0, 80.0),
+            tuple("node-2", "node-2-control", 1, 40.0, 30.0, 10.0, 20.0, 0.0, 40.0),
+            tuple("node-2", "node-2-worker", 1, 40.0, 30.0, 10.0, 20.0, 30.0, 10.0));
     assertThat(usage.formatTable())
-        .containsPattern("node-2 +node-2-wal +1 +40.0 +30.0 +0.0 +10.0 +0.0 +20.0 +30.0 +10.0\n");
+        .containsPattern("node-2 +node-2-worker +1 +40.0 +30.0 +10.0 +20.0 +30.0 +10.0\n");
+  }
+
+  @Test
+  void samplesTheThreadsThatWaitForTheDisk() {
+    assertThat(List.of("node-2-worker", "node-2-wal", "node-2-backgrou", "node-2-control"))
+        .filteredOn(name -> createThread(name, "").isDiskThread())
+        .containsExactly("node-2-worker", "node-2-wal", "node-2-backgrou");
   }
 }
