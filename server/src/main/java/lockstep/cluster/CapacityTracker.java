@@ -107,7 +107,8 @@ public final class CapacityTracker {
 
   /**
    * Returns the shards of {@code routes} that {@code nodeId} must give up, because catching up on
-   * them would overcommit its heap. Those of which it lacks the most go first.
+   * them would overcommit its heap. Those of which it lacks the most go first. A loaded voter stays
+   * if all nodes of its shard are overcommitted: the sizes then differ because they change quickly.
    */
   List<Route> findOutgrownShards(int nodeId, List<Route> routes) {
     NodeCapacity capacity = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN);
@@ -126,8 +127,9 @@ public final class CapacityTracker {
       Member member = route.membership().findMemberOnNode(nodeId);
       if (member != null
           && (!member.isVoter()
-              || loadedBytesByShard.containsKey(route.shard())
-              || plannedBytes > loadableBytes)) {
+              || (loadedBytesByShard.containsKey(route.shard())
+                  ? hasMemberWithRoom(route)
+                  : plannedBytes > loadableBytes))) {
         candidates.add(route);
       }
     }
@@ -141,6 +143,10 @@ public final class CapacityTracker {
       missingBytes -= getMissingBytes.applyAsLong(route);
     }
     return candidates.subList(0, count);
+  }
+
+  private boolean hasMemberWithRoom(Route route) {
+    return route.membership().members().stream().anyMatch(member -> !isOvercommitted(member.nodeId()));
   }
 
   /** Returns the share of its heap limit that {@code nodeId} needs without {@code removedBytes}. */

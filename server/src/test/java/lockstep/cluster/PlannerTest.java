@@ -205,6 +205,26 @@ class PlannerTest {
   }
 
   @Test
+  void removesNoReplicaDuringABurstThatOvercommitsEveryNode() {
+    createCluster(3, 3);
+    long limitBytes = SHARD_COUNT * SHARD_BYTES;
+    Map<Integer, NodeCapacity> capacities = new HashMap<>();
+    for (NodeCondition node : nodes) {
+      // A leader applies the entries that its followers have not received.
+      List<ReplicaSize> sizes =
+          routes.stream()
+              .map(
+                  route ->
+                      new ReplicaSize(
+                          route.shard(), (route.isLedBy(node.nodeId()) ? 1400 : 1100), 0, 0))
+              .toList();
+      capacities.put(
+          node.nodeId(), new NodeCapacity(limitBytes, 2 * limitBytes, spareDiskBytes, sizes));
+    }
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities)).isEmpty();
+  }
+
+  @Test
   void growsAndShrinksToEqualShares() {
     createCluster(3, 1);
     IntStream.range(0, 4).forEach(node -> addNode("zone-0"));
