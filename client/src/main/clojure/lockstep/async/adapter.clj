@@ -7,7 +7,7 @@
             [clojure.core.async.impl.protocols :as impl])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
            [java.util.concurrent.locks Lock]
-           [lockstep.client.channel ChannelPort ChannelPort$Completed PortCallback RemoteChannel]
+           [lockstep.client.channel ChannelPort ChannelPort$Completed PortCallback RemoteChannel RemoteTopic]
            [lockstep.client.runtime LocalTransaction UncaughtErrors]
            [lockstep.protocol ChannelBuffer ChannelBuffer$Kind]))
 
@@ -74,6 +74,21 @@
   impl/Channel
   (close! [channel] (.close channel))
   (closed? [channel] (.isClosed channel)))
+
+(defn- refuse-topic [topic]
+  (throw (IllegalArgumentException.
+          (str topic " is no core.async channel; put with lsa/put!, and take from lsa/subscribe"))))
+
+(extend-type RemoteTopic
+  impl/ReadPort
+  (take! [topic _handler] (refuse-topic topic))
+
+  impl/WritePort
+  (put! [topic _value _handler] (refuse-topic topic))
+
+  impl/Channel
+  (close! [topic] (refuse-topic topic))
+  (closed? [topic] (refuse-topic topic)))
 
 (def promise-buffer (ChannelBuffer. ChannelBuffer$Kind/PROMISE 1))
 

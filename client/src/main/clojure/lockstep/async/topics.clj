@@ -28,7 +28,7 @@
   (case position
     :earliest StartPosition/EARLIEST
     :latest StartPosition/LATEST
-    (StartPosition/of (Instant/ofEpochMilli (inst-ms position)))))
+    (StartPosition/of (if (instance? Instant position) position (Instant/ofEpochMilli (inst-ms position))))))
 
 (defn convert-start ^StartPosition [options]
   (check-option-keys options [:from])

@@ -194,6 +194,23 @@
         (lsa/subscribe topic "late"))
       (is (nil? (a/poll! (lsa/subscribe recreated "kept")))))))
 
+(deftest the-extreme-instants-act-as-earliest-and-latest
+  (let [topic (open-topic)]
+    (lsa/put! topic {:index 0})
+    (is (= [{:index 0}] (poll-events (lsa/subscribe topic "first" {:from Instant/MIN}))))
+    (is (= [] (poll-events (lsa/subscribe topic "last" {:from Instant/MAX}))))))
+
+(deftest a-deletion-that-races-an-opening-leaves-no-partition-without-its-topic
+  (dotimes [_ 50]
+    (let [topic-name (create-name)
+          topic (lsa/topic *client* topic-name {:partitions 1})
+          deletion (future (ls/delete! topic))]
+      (lsa/topic *other-client* topic-name {:partitions 1})
+      (await-value deletion)
+      ;; Another partition count is accepted only if the topic is gone.
+      (when-not (= :lockstep/function-rejected (catch-type (lsa/topic *client* topic-name {:partitions 2})))
+        (is (= :lockstep/not-found (catch-type (lsa/put! topic 1))))))))
+
 (deftest bad-arguments-get-errors-that-name-them
   (let [topic-name (create-name)
         topic (lsa/topic *client* topic-name {:partitions 2})
@@ -217,5 +234,9 @@
       #"cannot have :delay-ms" (ls/dosync (lsa/put! topic 1 {:delay-ms 5}))
       #"a topic accepts puts" (lsa/put! subscription 1)
       #"a topic accepts puts" (a/close! subscription)
+      #"call unsubscribe!" (ls/delete! subscription)
+      #"put with lsa/put!" (a/>!! topic 1)
+      #"take from lsa/subscribe" (a/<!! topic)
+      #"take from lsa/subscribe" (a/alts!! [topic] :default nil)
       #"accepts no puts" (ls/dosync (lsa/put! subscription 1))
       #"at most 64 subscriptions" (dotimes [index 64] (lsa/subscribe topic (str index))))))

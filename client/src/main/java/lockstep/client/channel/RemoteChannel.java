@@ -172,6 +172,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
 
   private PendingResult<@Nullable Void> startDeletion() {
     LocalTransaction.checkClusterAccess(this);
+    if (TopicName.isSubscription(name)) {
+      throw new IllegalArgumentException(
+          this + " cannot be deleted as a channel; call unsubscribe! with its topic and its name");
+    }
     // A later delivery may belong to a channel that has been created again.
     List<DeliveryLease> leases = channels.getHeldDeliveries().listLeases(name);
     Function<Result, @Nullable Void> decoder =

@@ -40,19 +40,30 @@ public final class RemoteTopic<T> implements ChannelHandle {
    * Creates the topic unless it exists, and any partition that an interrupted call has left out.
    */
   static <T> RemoteTopic<T> openTopic(Channels channels, String topicName, TopicOptions options) {
+    TopicSettings settings = openDescriptor(channels, topicName, options);
+    while (true) {
+      ObjectName name = TopicName.ofTopic(topicName, settings.partitionCount()).toObjectName();
+      RemoteTopic<T> topic = new RemoteTopic<>(channels, name);
+      topic.execute(name, new TopicRequest.CreatePartition(settings), "creating ");
+      // A concurrent deletion may have removed the descriptor before the partitions existed.
+      settings = openDescriptor(channels, topicName, options);
+      if (settings.partitionCount() == topic.getPartitionCount()) {
+        return topic;
+      }
+      topic.deletePartitions();
+    }
+  }
+
+  private static TopicSettings openDescriptor(
+      Channels channels, String topicName, TopicOptions options) {
     TopicName descriptor = TopicName.ofTopic(topicName, 1).toDescriptor();
-    TopicSettings settings =
-        channels
-            .runtime
-            .submit(
-                new Operation.UseTopic(descriptor.toObjectName(), options.toRequest()),
-                () -> "creating " + descriptor.describe(),
-                result -> ((Result.TopicOpened) result).settings())
-            .await();
-    ObjectName name = TopicName.ofTopic(topicName, settings.partitionCount()).toObjectName();
-    RemoteTopic<T> topic = new RemoteTopic<>(channels, name);
-    topic.execute(name, new TopicRequest.CreatePartition(settings), "creating ");
-    return topic;
+    return channels
+        .runtime
+        .submit(
+            new Operation.UseTopic(descriptor.toObjectName(), options.toRequest()),
+            () -> "creating " + descriptor.describe(),
+            result -> ((Result.TopicOpened) result).settings())
+        .await();
   }
 
   private void execute(ObjectName target, TopicRequest request, String action) {
@@ -155,11 +166,17 @@ public final class RemoteTopic<T> implements ChannelHandle {
   /** Removes the topic with its values and subscriptions. */
   @Override
   public void delete() {
-    execute(name, new TopicRequest.Delete(), "deleting ");
+    deletePartitions();
     execute(
         parseName().toDescriptor().toObjectName(),
         new TopicRequest.DeleteDescriptor(getPartitionCount()),
         "deleting ");
+    // A concurrent opening may have found the descriptor, and created the partitions again.
+    deletePartitions();
+  }
+
+  private void deletePartitions() {
+    execute(name, new TopicRequest.Delete(), "deleting ");
   }
 
   @Override
