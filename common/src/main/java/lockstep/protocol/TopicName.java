@@ -181,6 +181,11 @@ public record TopicName(
     return new ObjectName(bytes);
   }
 
+  /** Returns the name of the handle of the subscription of {@code feed}. */
+  public static ObjectName getSubscriptionName(ObjectName feed) {
+    return finishName(feed.getBytes().clone(), Kind.SUBSCRIPTION, 0);
+  }
+
   /** Returns whether a take from the handle named {@code handle} can use {@code channel}. */
   public static boolean isSource(ObjectName channel, ObjectName handle) {
     if (!isSubscription(handle)) {

@@ -3,6 +3,7 @@ package lockstep.checker;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,28 @@ public final class TopicChecker {
         deliveriesByValue.values().forEach(deliveries -> checkOnce(subscription, deliveries));
       }
       checkKeys(history, subscription, deliveriesByValue, longestOrders);
+    }
+  }
+
+  /**
+   * Checks the size of the gap of a subscription that has taken nothing, against the values that
+   * {@code reader} got from the earliest one on. It reported {@code earlierMissedCount} before the
+   * start of that reader, and {@code laterMissedCount} after its end.
+   */
+  public static void checkGap(
+      TopicHistory history,
+      TopicHistory.Subscription reader,
+      long earlierMissedCount,
+      long laterMissedCount) {
+    long readCount = reader.deliveries.stream().map(delivery -> delivery.value).distinct().count();
+    Collection<TopicHistory.Put> puts = history.puts.values();
+    long minCount = puts.stream().filter(put -> put.commitTime != TopicHistory.NEVER).count();
+    long maxCount = puts.stream().filter(put -> !put.isNotApplied).count();
+    if (earlierMissedCount + readCount > maxCount || laterMissedCount + readCount < minCount) {
+      throw createViolation(
+          reader,
+          "got %d of %d to %d values, but the gap before them had %d to %d"
+              .formatted(readCount, minCount, maxCount, earlierMissedCount, laterMissedCount));
     }
   }
 

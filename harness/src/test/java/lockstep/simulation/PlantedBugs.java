@@ -437,8 +437,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a poll does not wait for values that are in a file",
             "shard.leader.topic.Feeder",
-            "return feed.needsRefill() && !",
-            "return feed.findNextRange() == null && feed.needsRefill() && !"),
+            "&& (feed.isSeeking() || budget.admitsPoll(feed))",
+            "&& feed.findNextRange() == null && budget.admitsPoll(feed)"),
         new PlantedBug(
             "a read from before a seek is fed",
             "shard.leader.topic.Feeder",
@@ -449,6 +449,11 @@ final class PlantedBugs {
             "shard.topic.Feed",
             "droppedCount = window.countAllValues();",
             "seek(0); if (window != null) { return; }"),
+        new PlantedBug(
+            "the size of a gap is too small",
+            "shard.topic.Feed",
+            "droppedCount + log.getStartOffset() - nextOffset;",
+            "Math.max(1, droppedCount + log.getStartOffset() - nextOffset - 1);"),
         new PlantedBug(
             "blocks of uncommitted entries are written",
             "replica.topic.ReplicaSegments",

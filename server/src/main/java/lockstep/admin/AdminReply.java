@@ -16,6 +16,10 @@ public sealed interface AdminReply {
   @Tag(0)
   record Done() implements AdminReply {}
 
+  /** The oldest values of {@code partition}, which is a noun phrase, are being deleted. */
+  @Tag(70)
+  record DroppedValues(String partition, long valueCount) implements AdminReply {}
+
   /** The request changed nothing, for {@code reason}. */
   @Tag(1)
   record Refused(String reason) implements AdminReply {}

@@ -67,6 +67,14 @@ public sealed interface AdminRequest {
   @Tag(160)
   record MoveKey(int shard, ObjectName key, int destination) implements AdminRequest {}
 
+  /**
+   * Asks the leader of {@code shard} to delete a segment of a topic with the earlier ones of its
+   * partition. Answered with {@link AdminReply.DroppedValues}, or with {@link AdminReply.Done} if
+   * it is not retained.
+   */
+  @Tag(70)
+  record DropSegment(int shard, long segmentId, boolean isDryRun) implements AdminRequest {}
+
   /** A step of a backup, a restore or a forced recovery. */
   @Tag(20)
   record Recover(RecoveryRequest step) implements AdminRequest {}

@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpgradeCommand.class,
       BackupCommand.class,
       ForceCommand.class,
+      DropLostBlocksCommand.class,
       AdoptCommand.class,
     },
     footer = {

@@ -146,7 +146,8 @@ public final class CapacityTracker {
   }
 
   private boolean hasMemberWithRoom(Route route) {
-    return route.membership().members().stream().anyMatch(member -> !isOvercommitted(member.nodeId()));
+    return route.membership().members().stream()
+        .anyMatch(member -> !isOvercommitted(member.nodeId()));
   }
 
   /** Returns the share of its heap limit that {@code nodeId} needs without {@code removedBytes}. */

@@ -1,6 +1,8 @@
 package lockstep.control;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import lockstep.cluster.Route;
 import lockstep.memory.TopicPressure;
@@ -10,6 +12,7 @@ import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoops;
 import lockstep.replica.context.NodeServices;
 import lockstep.replica.topic.SegmentUsage;
+import lockstep.shard.topic.DamagedBlock;
 import lockstep.shard.topic.TopicUsage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,11 +40,14 @@ public final class TopicBudget {
    * @param retainedBytes the size of the segments that its replicas refer to
    */
   public record Reading(
-      long retainedBytes, long unacknowledgedBytes, long budgetBytes, int damagedBlockCount) {}
+      long retainedBytes,
+      long unacknowledgedBytes,
+      long budgetBytes,
+      List<DamagedBlock> damagedBlocks) {}
 
   private final ShardLoops loops;
   private final NodeServices services;
-  private volatile Reading reading = new Reading(0, 0, 0, 0);
+  private volatile Reading reading = new Reading(0, 0, 0, List.of());
 
   TopicBudget(ShardLoops loops, NodeServices services) {
     this.loops = loops;
@@ -58,14 +64,14 @@ public final class TopicBudget {
     long retainedBytes = 0;
     long unacknowledgedBytes = 0;
     long storedBytes = 0;
-    int damagedBlockCount = 0;
+    List<DamagedBlock> damagedBlocks = new ArrayList<>();
     TopicUsage lagging = TopicUsage.NONE;
     for (ShardHost host : loops.getHosts()) {
       SegmentUsage usage = host.getUsage().segments();
       retainedBytes += usage.retained().fileBytes();
       unacknowledgedBytes += usage.retained().unacknowledgedBytes();
       storedBytes += usage.storedBytes();
-      damagedBlockCount += usage.damagedBlockCount();
+      damagedBlocks.addAll(usage.damagedBlocks());
       lagging = usage.retained().lagBytes() > lagging.lagBytes() ? usage.retained() : lagging;
     }
     // The WAL may have to grow to its least budget, which it does without asking.
@@ -76,7 +82,7 @@ public final class TopicBudget {
     long budgetBytes =
         Math.min(
             services.options().limits().maxTopicBytes(), availableBytes / 100 * BUDGET_PERCENT);
-    reading = new Reading(retainedBytes, unacknowledgedBytes, budgetBytes, damagedBlockCount);
+    reading = new Reading(retainedBytes, unacknowledgedBytes, budgetBytes, damagedBlocks);
     publishPressure(lagging.laggingFeed());
     services.admission().setTopicPressures(findPressuresByShard());
   }

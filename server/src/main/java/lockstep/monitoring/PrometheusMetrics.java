@@ -212,7 +212,7 @@ final class PrometheusMetrics {
     addGauge(
         "topic_damaged_blocks",
         "Blocks that this node is fetching again.",
-        topics.damagedBlockCount());
+        topics.damagedBlocks().size());
     addSubscriptionGauge(
         topics, "lag_values", "Unacknowledged values", TopicSummary.Subscription::lagCount);
     addSubscriptionGauge(

@@ -6,6 +6,8 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.topic.SegmentDrop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a leader's inputs into commands. Each command is applied to the state at once and added to
@@ -31,6 +33,12 @@ public interface ShardLeader {
    * or from a pool to its home. It may have no effect.
    */
   void requestMove(ObjectName key, int destination);
+
+  /**
+   * Deletes a segment of a topic and the earlier ones of its partition, even if subscriptions need
+   * them. Returns null if the segment is not retained.
+   */
+  @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun);
 
   /** Returns up to {@code limit} objects that are released to a shard that is unreachable. */
   List<ObjectName> findStuckKeys(int limit);

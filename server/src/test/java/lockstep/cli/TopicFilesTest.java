@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.cli.CommandOutcome.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,8 +27,11 @@ import lockstep.client.channel.RemoteChannel;
 import lockstep.client.channel.RemoteTopic;
 import lockstep.client.channel.StartPosition;
 import lockstep.client.channel.TopicOptions;
+import lockstep.handle.AtomHandle;
 import lockstep.handle.ChannelHandle;
+import lockstep.handle.DeliveryHandle;
 import lockstep.handle.ErrorType;
+import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
 import lockstep.handle.PutOptions;
 import lockstep.local.FileTrees;
@@ -38,7 +42,6 @@ import lockstep.recovery.BackupFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files of topics on real servers, through the Java API. */
 @Timeout(300)
@@ -205,20 +208,77 @@ class TopicFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "force drops a lost block only on a shard that has no majority",
-      withExceptions = AssertionError.class)
-  void forceDropsABlockThatNoReplicaHas() throws Exception {
+  void droppingALostBlockLeavesAnExplicitGapAndAllowsBackupsAndRebuilds() throws Exception {
     try (LocalCluster cluster = startWithBacklog();
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      String servers = cluster.getServerList();
       cluster.awaitHealthy();
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         Files.delete(listSegments(cluster, nodeId).get(0));
       }
-      runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss")
+      // The rebuild finds the damage, and cannot finish.
+      cluster.kill(2);
+      FileTrees.deleteRecursively(cluster.getDataDirectory(2));
+      cluster.restart(2);
+      waitUntil(
+          () -> runCommand("status", "--servers", servers).output().contains("drop-lost-blocks"));
+      RemoteChannel<String> subscription = openTopic(client).subscribe("stopped");
+      String plan =
+          runCommand("drop-lost-blocks", "--servers", servers, "--dry-run").requireOutput();
+      assertThat(subscription.getStatistics().bufferedCount()).isEqualTo(1000);
+
+      runCommand("drop-lost-blocks", "--servers", servers, "--accept-data-loss").requireOutput();
+      long missedCount =
+          catchThrowableOfType(LaggedException.class, subscription::getStatistics).getMissedCount();
+      assertThat(plan)
+          .contains("the oldest " + missedCount + " values of partition 0 of topic \"events\"");
+      cluster.awaitHealthy();
+      runCommand("backup", "--servers", servers, "--output", directory.resolve("later.backup"))
           .requireOutput();
-      assertThatThrownBy(openTopic(client).subscribe("stopped")::getStatistics)
-          .hasMessageContaining("missed");
+      subscription.seek(StartPosition.EARLIEST);
+      for (long index = missedCount; index < 1000; index++) {
+        subscription.take().ack();
+      }
+      assertThat(subscription.poll()).isNull();
+    }
+  }
+
+  @Test
+  void aJavaTransactionPutsAndAcknowledgesOnlyIfItCommits() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(createOptions("transactions"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      ChannelHandle topic = openTopic(client);
+      RemoteChannel<String> subscription = openTopic(client).subscribe("billing");
+      AtomHandle<Long> counter = client.atom("counter");
+      counter.create(0L);
+      for (int index = 0; index < 100; index++) {
+        client.transact(
+            () -> {
+              long number = counter.update(count -> count + 1) - 1;
+              return topic.putInTransaction(
+                  number + " ", PutOptions.DEFAULTS.withKey(number % KEY_COUNT));
+            });
+      }
+      assertThatThrownBy(
+              () ->
+                  client.transact(
+                      () -> {
+                        topic.putInTransaction("100 ");
+                        throw new IllegalStateException("aborted");
+                      }))
+          .hasMessageContaining("aborted");
+      assertEvents(subscription, 100);
+
+      subscription.seek(StartPosition.EARLIEST);
+      ChannelHandle source = subscription;
+      DeliveryHandle<?> delivery = subscription.take();
+      client.transact(
+          () -> {
+            source.acknowledge(delivery);
+            return topic.putInTransaction("next", PutOptions.DEFAULTS.withKey(counter));
+          });
+      assertThat(subscription.getStatistics().heldCount()).isZero();
+      assertThat(subscription.getStatistics().bufferedCount()).isEqualTo(100);
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
+import lockstep.client.channel.TopicOptions;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.StuckKeys;
 import lockstep.testing.TestCluster;
@@ -74,6 +76,24 @@ class StatusPageTest {
       openPage(browser, cluster.findHttpAddress(survivor));
       browser.awaitText("#stuck-keys", Pattern.quote(MARKUP));
       browser.awaitText(".coverage", "only 4 of 8 shards");
+      assertWellFormed(browser);
+    }
+  }
+
+  @Test
+  void showsTheLagOfEachSubscription() throws IOException, InterruptedException {
+    try (Browser browser = new Browser(directory);
+        TestCluster cluster = TestCluster.start(options -> options.enableHttp());
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteTopic<Long> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
+      RemoteChannel<Long> subscription = topic.subscribe(MARKUP);
+      topic.subscribe("export");
+      List.of(1L, 2L, 3L).forEach(topic::put);
+      subscription.take().ack();
+
+      openPage(browser, cluster.findHttpAddress(0));
+      browser.awaitText("#subscriptions", "events\\s+export\\s+3\\s");
+      browser.awaitText("#subscriptions", "events\\s+" + Pattern.quote(MARKUP) + "\\s+2\\s");
       assertWellFormed(browser);
     }
   }

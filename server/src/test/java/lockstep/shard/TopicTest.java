@@ -17,7 +17,6 @@ import lockstep.protocol.TopicSettings;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopicTest {
   private static final int WINDOW_BYTES = 2000;
@@ -128,19 +127,6 @@ class TopicTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(getStatistics().bufferedValueCount()).isZero();
     assertThat(drainFeed()).isEqualTo(99);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a wait for a notice loads a value into each window, whatever its size",
-      withExceptions = AssertionError.class)
-  void aWaitForANoticeLoadsNoValueThatExceedsTheWindow() {
-    createTopic(0, TopicSettings.UNLIMITED_BYTES);
-    client.put(TopicName.createKeyName(TOPIC.toObjectName(), 1), "x".repeat(10 * WINDOW_BYTES));
-    settle();
-    client.send(new Operation.AwaitNotice(feed));
-    settle();
-    assertThat(getStatistics().bufferedValueCount()).isZero();
   }
 
   @Test

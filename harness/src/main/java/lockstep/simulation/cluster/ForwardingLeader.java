@@ -10,6 +10,8 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.topic.SegmentDrop;
+import org.jspecify.annotations.Nullable;
 
 /** Passes every call to another leader. A subclass overrides those that it observes. */
 public abstract class ForwardingLeader implements ShardLeader {
@@ -47,6 +49,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   @Override
   public void requestMove(ObjectName key, int destination) {
     leader.requestMove(key, destination);
+  }
+
+  @Override
+  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
+    return leader.dropSegment(segmentId, isDryRun);
   }
 
   @Override

@@ -39,6 +39,9 @@ final class TopicWorkload {
   /** It is drained only at the end, so its topic must keep every value even on a full disk. */
   private final Source stopped;
 
+  /** It takes nothing from the topic with a size limit, so it misses every deleted value. */
+  private final Source lagged;
+
   private final Map<SimulatedClient, TopicActions> actionsByClient = new LinkedHashMap<>();
   private final long meanInterval;
   private long lastValue;
@@ -58,6 +61,8 @@ final class TopicWorkload {
     topics = List.of(archive, queue, limited);
     rewound = addSource(queue, "rewound");
     stopped = new Source(archive, archive.addSubscription("stopped"));
+    lagged = new Source(limited, limited.addSubscription("lagged"));
+    lagged.subscription().history().includedFromTime = TopicHistory.NEVER;
     topics.forEach(topic -> addSource(topic, "live"));
     meanInterval =
         scheduler.drawLogUniform(20 * Scheduler.MILLISECOND, 300 * Scheduler.MILLISECOND);
@@ -91,7 +96,7 @@ final class TopicWorkload {
       runRequest(
           client, topic.name.toObjectName(), new TopicRequest.CreatePartition(topic.settings));
     }
-    for (Source source : Stream.concat(sources.stream(), Stream.of(stopped)).toList()) {
+    for (Source source : Stream.concat(sources.stream(), Stream.of(stopped, lagged)).toList()) {
       runRequest(
           client, source.subscription().name(), new TopicRequest.Subscribe(TopicRequest.EARLIEST));
     }
@@ -151,6 +156,7 @@ final class TopicWorkload {
     drainFromInstant(client);
     drainByPolls(client, stopped);
     if (isChecked) {
+      checkGap(client);
       topics.forEach(topic -> TopicChecker.checkHistory(topic.history));
     }
     deleteTopics(client);
@@ -178,6 +184,26 @@ final class TopicWorkload {
 
   private static boolean isEmpty(ChannelStatistics statistics) {
     return statistics.bufferedCount() + statistics.delayedCount() + statistics.heldCount() == 0;
+  }
+
+  private void checkGap(SimulatedClient client) {
+    long earlierMissedCount = countMissedValues(client);
+    SimulatedTopic.Subscription reader = lagged.topic().addSubscription("after-gap");
+    runRequest(client, reader.name(), new TopicRequest.Subscribe(TopicRequest.EARLIEST));
+    drainByPolls(client, new Source(lagged.topic(), reader));
+    reader.history().missedCount = countMissedValues(client);
+    TopicChecker.checkGap(
+        lagged.topic().history, reader.history(), earlierMissedCount, reader.history().missedCount);
+  }
+
+  private long countMissedValues(SimulatedClient client) {
+    AtomicReference<@Nullable Result> result = new AtomicReference<>();
+    do {
+      getActions(client)
+          .submitOperation(new Operation.GetStatistics(lagged.subscription().name()), result::set);
+      waitForOperations();
+    } while (result.get() == null || result.get() instanceof Result.NotApplied);
+    return result.get() instanceof Result.Lagged gap ? gap.missedCount() : 0;
   }
 
   private void drainFromInstant(SimulatedClient client) {

@@ -29,6 +29,7 @@ final class ProblemFinder {
     checkLeaders();
     status.descriptor().getCurrentNodes().forEach(this::checkNode);
     checkReplicas();
+    checkLostBlocks();
     return problems.stream().sorted(Comparator.comparing(Problem::isOutage).reversed()).toList();
   }
 
@@ -231,11 +232,21 @@ final class ProblemFinder {
               .formatted(topics.unacknowledgedBytes() >> 20, topics.budgetBytes() >> 20, nodeId),
           "`lockstep inspect topics` shows which subscription lags. Run its consumers, unsubscribe it, or add disk space.");
     }
-    if (topics.damagedBlockCount() > 0) {
+    if (!topics.damagedBlocks().isEmpty()) {
       addWarning(
           "Node %d has %d damaged blocks of topics, which it fetches from other replicas."
-              .formatted(nodeId, topics.damagedBlockCount()),
+              .formatted(nodeId, topics.damagedBlocks().size()),
           "If this lasts, start the other servers, and check the disk of this one.");
+    }
+  }
+
+  private void checkLostBlocks() {
+    int blockCount = LostBlocks.findBlocks(status).size();
+    if (blockCount > 0) {
+      addWarning(
+          "%d blocks of topics are damaged on every running replica. Subscriptions that need them wait, backups fail, and their shards get no new replica."
+              .formatted(blockCount),
+          "Start any stopped server. If none has them, see `lockstep drop-lost-blocks --dry-run`.");
     }
   }
 

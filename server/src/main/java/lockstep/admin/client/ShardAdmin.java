@@ -108,12 +108,22 @@ public final class ShardAdmin {
   }
 
   private ShardReport inspectShard(int shard, ShardQuery query) throws IOException {
+    return ((AdminReply.Inspected) sendToLeader(shard, new AdminRequest.Inspect(shard, query)))
+        .report();
+  }
+
+  /** Returns the answer to {@link AdminRequest.DropSegment}. */
+  public AdminReply dropSegment(int shard, long segmentId, boolean isDryRun) throws IOException {
+    return sendToLeader(shard, new AdminRequest.DropSegment(shard, segmentId, isDryRun));
+  }
+
+  private AdminReply sendToLeader(int shard, AdminRequest request) throws IOException {
     List<AdminReply> replies = new ArrayList<>();
     Polling.waitUntil(
         "the leader of shard " + shard,
         LEADER_TIMEOUT,
-        () -> trySend(shard, new AdminRequest.Inspect(shard, query), replies::add));
-    return ((AdminReply.Inspected) replies.get(0)).report();
+        () -> trySend(shard, request, replies::add));
+    return replies.get(0);
   }
 
   /** Makes {@code nodeId} the preferred leader of {@code shard}, and waits until it leads. */

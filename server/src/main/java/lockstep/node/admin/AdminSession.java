@@ -70,6 +70,8 @@ public final class AdminSession implements InboundSession {
               transfer.shard(), host -> transferLeadership(host, transfer.targetNodeId()));
     } else if (request instanceof AdminRequest.MoveKey move) {
       cluster.getShards().executeOnHost(move.shard(), host -> moveKey(host, move));
+    } else if (request instanceof AdminRequest.DropSegment drop) {
+      cluster.getShards().executeOnHost(drop.shard(), host -> dropSegment(host, drop));
     }
   }
 
@@ -79,6 +81,23 @@ public final class AdminSession implements InboundSession {
       leadership.requestMove(move.key(), move.destination());
     }
     sendOutcome(leadership == null ? describeFollower(host) : null);
+  }
+
+  private void dropSegment(ShardHost host, AdminRequest.DropSegment request) {
+    Leadership leadership = host.getLeadership();
+    if (leadership == null) {
+      sendOutcome(describeFollower(host));
+      return;
+    }
+    leadership.dropSegment(
+        request.segmentId(),
+        request.isDryRun(),
+        drop ->
+            send(
+                drop == null
+                    ? new AdminReply.Done()
+                    : new AdminReply.DroppedValues(
+                        drop.describePartition(), drop.endOffset() - drop.startOffset())));
   }
 
   private void changeDescriptor(ClusterNode cluster, UnaryOperator<ClusterDescriptor> change) {

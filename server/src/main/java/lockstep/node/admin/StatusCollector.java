@@ -137,7 +137,7 @@ public final class StatusCollector {
             budget.retainedBytes(),
             budget.unacknowledgedBytes(),
             budget.budgetBytes(),
-            budget.damagedBlockCount(),
+            budget.damagedBlocks(),
             TopicSummary.merge(topics)));
   }
 

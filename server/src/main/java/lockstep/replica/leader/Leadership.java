@@ -39,6 +39,7 @@ import lockstep.shard.TopicContext;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.routing.KeyTable;
+import lockstep.shard.topic.SegmentDrop;
 import lockstep.time.TimerQueue;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -285,6 +286,12 @@ public final class Leadership implements LeaderContext {
   /** See {@link ShardLeader#requestMove}. */
   public void requestMove(ObjectName key, int destination) {
     execute(() -> shardLeader.requestMove(key, destination));
+  }
+
+  /** See {@link ShardLeader#dropSegment}. {@code onDropped} does not wait for the commit. */
+  public void dropSegment(
+      long segmentId, boolean isDryRun, Consumer<@Nullable SegmentDrop> onDropped) {
+    execute(() -> onDropped.accept(shardLeader.dropSegment(segmentId, isDryRun)));
   }
 
   /** As {@link #inspect}, but includes uncommitted changes. Any thread may use the result. */

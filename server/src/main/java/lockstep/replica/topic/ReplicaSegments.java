@@ -12,6 +12,7 @@ import lockstep.replica.context.NodeServices;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage;
 import lockstep.replica.wal.SnapshotFormat;
+import lockstep.shard.topic.DamagedBlock;
 import lockstep.shard.topic.Feed;
 import lockstep.shard.topic.TopicUsage;
 import lockstep.storage.SegmentFiles;
@@ -206,10 +207,13 @@ public final class ReplicaSegments {
 
   /** Answers within the node's budget for transfers. */
   public void handleRequest(int nodeId, ReplicaMessage.BlockRequest request) {
-    handleTransfer();
     context.runInBackground(
         () -> readPrefix(request.ranges()),
         (List<byte[]> blocks) -> {
+          // The requests for a lost block never end, so they must keep no file.
+          if (!blocks.isEmpty()) {
+            handleTransfer();
+          }
           ReplicaMessage reply = new ReplicaMessage.BlockReply(shard, request.requestId(), blocks);
           context.paceTransfer(
               nodeId,
@@ -281,14 +285,14 @@ public final class ReplicaSegments {
     long garbageBytes = retained == null ? 0 : storedBytes - retained.fileBytes();
     garbageTicks =
         garbageBytes > 0 && undeletedManifest == null && !isDeleting ? garbageTicks + 1 : 0;
+    List<DamagedBlock> damagedBlocks = repair.listDamagedBlocks();
+    // No replica can be built from a snapshot that lists a lost block, so its deletion is urgent.
+    long stateRatio = damagedBlocks.isEmpty() ? stateBytes / Math.max(1, garbageBytes) : 0;
     return new SegmentUsage(
         retained == null ? new TopicUsage(storedBytes, storedBytes, null, 0) : retained,
         storedBytes,
-        repair.getDamagedBlockCount(),
-        garbageTicks
-            >= Math.min(
-                MIN_GARBAGE_TICKS * (1 + stateBytes / Math.max(1, garbageBytes)),
-                MAX_GARBAGE_TICKS));
+        damagedBlocks,
+        garbageTicks >= Math.min(MIN_GARBAGE_TICKS * (1 + stateRatio), MAX_GARBAGE_TICKS));
   }
 
   /** Follows the end of the replica. */

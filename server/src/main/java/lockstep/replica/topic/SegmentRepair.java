@@ -10,6 +10,7 @@ import lockstep.peer.PeerDirectory;
 import lockstep.raft.Member;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.context.ReplicaMessage;
+import lockstep.shard.topic.DamagedBlock;
 import lockstep.shard.topic.Feed;
 import lockstep.storage.DamagedStorageException;
 import lockstep.storage.SegmentFiles;
@@ -30,7 +31,7 @@ final class SegmentRepair {
   /** The ticks between two reads of {@link BlockFetch#REPLY_BYTES}. */
   private static final int SCRUB_TICKS = 4;
 
-  private static final int MAX_DAMAGED_RANGES = 1024;
+  private static final int MAX_DAMAGED_RANGES = 256;
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
 
   private final int shard;
@@ -55,8 +56,10 @@ final class SegmentRepair {
     nextScrubNanos = context.nanoTime();
   }
 
-  int getDamagedBlockCount() {
-    return damagedRanges.size();
+  List<DamagedBlock> listDamagedBlocks() {
+    return damagedRanges.stream()
+        .map(range -> new DamagedBlock(shard, range.segmentId(), range.position()))
+        .toList();
   }
 
   /**

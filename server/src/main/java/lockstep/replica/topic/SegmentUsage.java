@@ -1,5 +1,7 @@
 package lockstep.replica.topic;
 
+import java.util.List;
+import lockstep.shard.topic.DamagedBlock;
 import lockstep.shard.topic.TopicUsage;
 
 /**
@@ -10,6 +12,9 @@ import lockstep.shard.topic.TopicUsage;
  * @param needsCheckpoint whether a snapshot is due, because only that lets such files be deleted
  */
 public record SegmentUsage(
-    TopicUsage retained, long storedBytes, int damagedBlockCount, boolean needsCheckpoint) {
-  public static final SegmentUsage NONE = new SegmentUsage(TopicUsage.NONE, 0, 0, false);
+    TopicUsage retained,
+    long storedBytes,
+    List<DamagedBlock> damagedBlocks,
+    boolean needsCheckpoint) {
+  public static final SegmentUsage NONE = new SegmentUsage(TopicUsage.NONE, 0, List.of(), false);
 }

@@ -50,6 +50,8 @@ import lockstep.shard.ordering.KeyScheduler;
 import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
+import lockstep.shard.topic.SegmentDrop;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of a leader, each with the tables that it reads, and routes inputs to them. */
 public final class LeaderDispatcher implements ShardLeader {
@@ -374,6 +376,14 @@ public final class LeaderDispatcher implements ShardLeader {
     startTerm();
     mover.requestMove(key, destination);
     term.finishInput();
+  }
+
+  @Override
+  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
+    startTerm();
+    SegmentDrop drop = topics.dropSegment(segmentId, isDryRun);
+    term.finishInput();
+    return drop;
   }
 
   @Override

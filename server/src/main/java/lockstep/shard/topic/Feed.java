@@ -7,6 +7,7 @@ import java.util.List;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
@@ -46,6 +47,7 @@ public final class Feed {
   public record Range(long segmentId, int position, int endPosition) {}
 
   final ObjectName name;
+  private final ObjectName subscriptionName;
   private final PartitionLog log;
   private final TopicLayout layout;
   private final FeedChannels channels;
@@ -75,6 +77,7 @@ public final class Feed {
 
   Feed(ObjectName name, PartitionLog log, TopicLayout layout, FeedChannels channels) {
     this.name = name;
+    subscriptionName = TopicName.getSubscriptionName(name);
     this.log = log;
     this.layout = layout;
     this.channels = channels;
@@ -82,6 +85,14 @@ public final class Feed {
 
   public ObjectName getName() {
     return name;
+  }
+
+  public ObjectName getSubscriptionName() {
+    return subscriptionName;
+  }
+
+  public TopicLayout getLayout() {
+    return layout;
   }
 
   /** Returns null while the feed is lagged. Each seek makes a new channel. */
@@ -134,15 +145,19 @@ public final class Feed {
     return seekMillis != 0;
   }
 
-  /**
-   * Returns how many more bytes the window accepts. It accepts any one value if that is positive.
-   */
-  public long countRoomBytes() {
+  /** Returns the heap that the values of the window take. */
+  public long countWindowBytes() {
+    return window == null
+        ? 0
+        : window.getByteCount() + VALUE_OVERHEAD_BYTES * window.countAllValues();
+  }
+
+  /** Returns how many more bytes the window accepts. A refill's first value may exceed them. */
+  private long countRoomBytes() {
     if (window == null) {
       return 0;
     }
-    long usedBytes = window.getByteCount() + VALUE_OVERHEAD_BYTES * window.countAllValues();
-    long roomBytes = layout.windowBytes() - usedBytes;
+    long roomBytes = layout.windowBytes() - countWindowBytes();
     boolean hasOnlyHeldValues = FeedChannels.countUnheldValues(window) == 0;
     return hasOnlyHeldValues
         ? Math.min(
@@ -169,7 +184,10 @@ public final class Feed {
     return new Range(segment.id(), position, (int) Math.min(endPosition, segment.fileBytes()));
   }
 
-  /** Returns the command that continues this feed with {@code blocks} of {@link #findNextRange}. */
+  /**
+   * Returns the command that continues this feed with {@code blocks} of {@link #findNextRange}.
+   * During a seek it only skips values.
+   */
   public TopicCommand.FeedFromFile createRefill(List<TopicBlock> blocks) {
     List<byte[]> values = new ArrayList<>();
     long roomBytes = countRoomBytes();
@@ -180,10 +198,12 @@ public final class Feed {
       Invariants.checkOrder("the first offset of a block", block.firstOffset(), "the next", offset);
       for (long index = offset - block.firstOffset(); index < block.values().size(); index++) {
         millis = block.timesMillis()[(int) index];
-        if (roomBytes <= 0) {
+        byte[] value = block.values().get((int) index);
+        if (isSeeking()
+            ? millis >= seekMillis
+            : !acceptsValue(roomBytes, value, values.isEmpty())) {
           return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
-        } else if (!values.isEmpty() || millis >= seekMillis) {
-          byte[] value = block.values().get((int) index);
+        } else if (!isSeeking()) {
           values.add(value);
           roomBytes -= VALUE_OVERHEAD_BYTES + value.length;
         }
@@ -192,6 +212,10 @@ public final class Feed {
       nextPosition = block.position() + block.byteCount();
     }
     return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
+  }
+
+  private static boolean acceptsValue(long roomBytes, byte[] value, boolean mayExceedRoom) {
+    return roomBytes >= (mayExceedRoom ? 1 : VALUE_OVERHEAD_BYTES + value.length);
   }
 
   void feedFromFile(TopicCommand.FeedFromFile refill) {
@@ -203,19 +227,27 @@ public final class Feed {
     }
     position = endsSegment ? 0 : refill.nextPosition();
     nextMillis = refill.nextMillis();
-    seekMillis = refill.values().isEmpty() ? seekMillis : 0;
+    seekMillis = nextMillis < seekMillis ? seekMillis : 0;
     channels.settleChannel(channel);
   }
 
-  /** Fills the window from the tail, if that has the next value. */
-  void feedFromTail() {
+  /**
+   * Fills the window from the tail, if that has the next value.
+   *
+   * @param isRefill whether the leader has found room in its budget for a value of any size
+   */
+  void feedFromTail(boolean isRefill) {
     Channel channel = window;
     long roomBytes = countRoomBytes();
     if (channel == null || nextOffset < log.tailOffset || roomBytes <= 0) {
       return;
     }
-    while (roomBytes > 0 && nextOffset < log.getEndOffset()) {
+    long firstOffset = nextOffset;
+    while (nextOffset < log.getEndOffset()) {
       byte[] value = log.tail.get((int) (nextOffset - log.tailOffset));
+      if (!acceptsValue(roomBytes, value, isRefill && nextOffset == firstOffset)) {
+        break;
+      }
       feedValue(channel, value);
       roomBytes -= VALUE_OVERHEAD_BYTES + value.length;
     }

@@ -94,7 +94,7 @@ public final class Partition {
       Feed feed = feeds.get(index);
       Channel window = feed.getWindow();
       if (window != null && window.hasTaker()) {
-        feed.feedFromTail();
+        feed.feedFromTail(/* isRefill= */ false);
       }
     }
   }

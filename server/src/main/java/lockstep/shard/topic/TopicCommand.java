@@ -71,7 +71,7 @@ public sealed interface TopicCommand {
   record FeedFromTail(ObjectName feed) implements TopicCommand {
     @Override
     public void applyTo(TopicTable table) {
-      requireNonNull(table.findFeed(feed), "feed").feedFromTail();
+      requireNonNull(table.findFeed(feed), "feed").feedFromTail(/* isRefill= */ true);
     }
   }
 

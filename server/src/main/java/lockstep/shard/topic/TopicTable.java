@@ -82,6 +82,11 @@ public final class TopicTable implements PutTargets {
     return partitions.values();
   }
 
+  /** Returns the feeds in an order that differs between replicas. */
+  public Collection<Feed> getFeeds() {
+    return feeds.values();
+  }
+
   public int getDescriptorCount() {
     return descriptors.size();
   }
@@ -201,12 +206,22 @@ public final class TopicTable implements PutTargets {
 
   /** Deletes a segment that no replica has intact, and the earlier ones of its partition. */
   public void dropSegment(long segmentId) {
-    for (Partition partition : partitions.values()) {
-      partition.log.segments.stream()
-          .filter(segment -> segment.id() == segmentId)
-          .findAny()
-          .ifPresent(segment -> partition.deleteBefore(segment.endOffset()));
+    SegmentDrop drop = planDrop(segmentId);
+    if (drop != null) {
+      drop.createCommand().applyTo(this);
     }
+  }
+
+  /** Returns what {@link #dropSegment} deletes, or null if the segment is not retained. */
+  public @Nullable SegmentDrop planDrop(long segmentId) {
+    for (Partition partition : partitions.values()) {
+      for (Segment segment : partition.log.segments) {
+        if (segment.id() == segmentId) {
+          return new SegmentDrop(partition.name, partition.getStartOffset(), segment.endOffset());
+        }
+      }
+    }
+    return null;
   }
 
   public SegmentManifest createManifest() {

@@ -3,12 +3,12 @@ package lockstep.shard.leader.topic;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicName;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.term.Term;
@@ -21,8 +21,8 @@ import lockstep.storage.TopicBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the windows of feeds filled while they have takers. It reads files off the loop, and logs
- * the values that it has read.
+ * Keeps the windows of feeds filled while they have takers, within the {@link WindowBudget}. It
+ * reads files off the loop, and logs the values that it has read.
  */
 final class Feeder {
   /** A poll that found its window empty, although the partition has further values. */
@@ -45,19 +45,37 @@ final class Feeder {
     }
   }
 
+  /** The feeds of one subscription that need a refill. They get it in turn, one at a time. */
+  private static final class RefillQueue {
+    final ObjectName subscription;
+    final Set<ObjectName> feeds = new LinkedHashSet<>();
+
+    /** Whether a turn is scheduled, or its read is under way. */
+    boolean isRunning;
+
+    @Nullable ObjectName readingFeed;
+
+    RefillQueue(ObjectName subscription) {
+      this.subscription = subscription;
+    }
+  }
+
   private final Term term;
   private final TopicTable table;
+  private final WindowBudget budget;
   private final Map<ObjectName, Set<WaitingPoll>> pollsByFeed = new HashMap<>();
-
-  /** The feeds for which a refill is scheduled, or a read is under way. */
-  private final Set<ObjectName> busyFeeds = new HashSet<>();
+  private final Map<ObjectName, RefillQueue> queuesBySubscription = new HashMap<>();
 
   Feeder(Term term, TopicTable table) {
     this.term = term;
     this.table = table;
+    budget = new WindowBudget(term, table);
   }
 
-  /** Starts the feeds that an earlier term left, and retries those whose files were damaged. */
+  /**
+   * Starts the feeds that an earlier term left, and retries those whose files were damaged or whose
+   * budget another subscription had used.
+   */
   void checkAllFeeds() {
     for (Partition partition : table.getPartitions()) {
       partition.getFeeds().forEach(feed -> checkFeed(feed.getName()));
@@ -67,10 +85,21 @@ final class Feeder {
   /** Reacts to a change of feed {@code name}. A listener may call it. */
   void checkFeed(ObjectName name) {
     Feed feed = table.findFeed(name);
-    boolean needsRefill = feed != null && needsRefill(feed);
-    boolean hasPolls = !pollsByFeed.isEmpty() && pollsByFeed.containsKey(name);
-    if ((needsRefill || hasPolls) && busyFeeds.add(name)) {
-      term.scheduleTask(() -> refillFeed(name));
+    boolean needsTurn =
+        (feed != null && needsRefill(feed))
+            || (!pollsByFeed.isEmpty() && pollsByFeed.containsKey(name));
+    if (!needsTurn && queuesBySubscription.isEmpty()) {
+      return;
+    }
+    ObjectName subscription =
+        feed == null ? TopicName.getSubscriptionName(name) : feed.getSubscriptionName();
+    if (needsTurn) {
+      queuesBySubscription.computeIfAbsent(subscription, RefillQueue::new).feeds.add(name);
+    }
+    RefillQueue queue = queuesBySubscription.get(subscription);
+    if (queue != null && !queue.isRunning) {
+      queue.isRunning = true;
+      term.scheduleTask(() -> runTurns(queue));
     }
   }
 
@@ -85,13 +114,17 @@ final class Feeder {
     return poll;
   }
 
-  /** Returns whether a refill of feed {@code name} is under way, or a poll waits for one. */
-  boolean isBusy(ObjectName name) {
-    return busyFeeds.contains(name) || pollsByFeed.containsKey(name);
+  /** Returns whether a read for {@code feed} is under way, or a poll waits for one. */
+  boolean isBusy(Feed feed) {
+    RefillQueue queue = queuesBySubscription.get(feed.getSubscriptionName());
+    return (queue != null && feed.getName().equals(queue.readingFeed))
+        || pollsByFeed.containsKey(feed.getName());
   }
 
-  private static boolean mustPollWait(Feed feed) {
-    return feed.needsRefill() && !requireNonNull(feed.getWindow()).hasQueuedValue();
+  private boolean mustPollWait(Feed feed) {
+    return feed.needsRefill()
+        && !requireNonNull(feed.getWindow()).hasQueuedValue()
+        && (feed.isSeeking() || budget.admitsPoll(feed));
   }
 
   private boolean needsRefill(Feed feed) {
@@ -101,21 +134,41 @@ final class Feeder {
             || pollsByFeed.containsKey(feed.getName()));
   }
 
-  private void refillFeed(ObjectName name) {
-    Feed feed = table.findFeed(name);
-    if (feed == null || !mustPollWait(feed)) {
-      resumePolls(name);
-    }
-    if (feed != null && needsRefill(feed)) {
+  /** Serves the feeds of {@code queue} that the budget admits, until one needs a read. */
+  private void runTurns(RefillQueue queue) {
+    boolean isOverBudget = false;
+    boolean hasRefilled = false;
+    for (ObjectName name : List.copyOf(queue.feeds)) {
+      Feed feed = table.findFeed(name);
+      if (feed == null || (pollsByFeed.containsKey(name) && !mustPollWait(feed))) {
+        resumePolls(name);
+      }
+      if (feed == null || !needsRefill(feed)) {
+        queue.feeds.remove(name);
+        continue;
+      } else if (!feed.isSeeking() && !pollsByFeed.containsKey(name)) {
+        isOverBudget = isOverBudget || !budget.admitsRefill(feed);
+        if (isOverBudget) {
+          continue;
+        }
+      }
+      queue.feeds.remove(name);
       Feed.Range range = feed.findNextRange();
       if (range != null) {
-        readRange(feed, range);
+        readRange(queue, feed, range);
         return;
       }
       term.appendCommand(new Command.ChangeTopic(new TopicCommand.FeedFromTail(name)));
+      checkFeed(name);
+      hasRefilled = true;
     }
-    busyFeeds.remove(name);
-    checkFeed(name);
+    if (queue.feeds.isEmpty()) {
+      queuesBySubscription.remove(queue.subscription);
+    } else if (hasRefilled || !isOverBudget) {
+      term.scheduleTask(() -> runTurns(queue));
+    } else {
+      queue.isRunning = false;
+    }
   }
 
   private void resumePolls(ObjectName name) {
@@ -125,22 +178,29 @@ final class Feeder {
     }
   }
 
-  private void readRange(Feed feed, Feed.Range range) {
+  private void readRange(RefillQueue queue, Feed feed, Feed.Range range) {
     Channel window = requireNonNull(feed.getWindow());
+    queue.readingFeed = feed.getName();
     term.context
         .getTopicContext()
-        .readBlocks(range, blocks -> term.executeInput(() -> finishRead(feed, window, blocks)));
+        .readBlocks(
+            range, blocks -> term.executeInput(() -> finishRead(queue, feed, window, blocks)));
   }
 
   /** A seek, a deletion or a trim that has passed the feed has replaced its {@code window}. */
-  private void finishRead(Feed feed, Channel window, List<TopicBlock> blocks) {
+  private void finishRead(RefillQueue queue, Feed feed, Channel window, List<TopicBlock> blocks) {
+    queue.readingFeed = null;
     boolean isCurrent = window.equals(feed.getWindow());
-    if (isCurrent && !blocks.isEmpty()) {
-      term.appendCommand(new Command.ChangeTopic(feed.createRefill(blocks)));
-    }
-    busyFeeds.remove(feed.getName());
-    if (!isCurrent || !blocks.isEmpty()) {
+    if (isCurrent && blocks.isEmpty()) {
+      // The block awaits its repair, so only the next tick retries it.
+      queue.feeds.remove(feed.getName());
+    } else {
+      if (isCurrent) {
+        term.appendCommand(new Command.ChangeTopic(feed.createRefill(blocks)));
+      }
+      resumePolls(feed.getName());
       checkFeed(feed.getName());
     }
+    term.scheduleTask(() -> runTurns(queue));
   }
 }

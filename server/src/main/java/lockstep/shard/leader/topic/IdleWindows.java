@@ -49,7 +49,7 @@ final class IdleWindows {
         if (window == null
             || window.hasTaker()
             || window.countAllValues() == 0
-            || feeder.isBusy(feed.getName())) {
+            || feeder.isBusy(feed)) {
           continue;
         }
         long highestDeliveredId = FeedChannels.getHighestDeliveredId(window);

@@ -18,6 +18,7 @@ import lockstep.shard.leader.term.Term;
 import lockstep.shard.state.Command;
 import lockstep.shard.topic.Feed;
 import lockstep.shard.topic.Partition;
+import lockstep.shard.topic.SegmentDrop;
 import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.shard.topic.TopicTable;
@@ -259,6 +260,15 @@ public final class TopicLeader {
     if (channel.getName().isTopicName()) {
       feeder.checkFeed(channel.getName());
     }
+  }
+
+  /** Implements {@link lockstep.shard.ShardLeader#dropSegment}. */
+  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
+    SegmentDrop drop = table.planDrop(segmentId);
+    if (drop != null && !isDryRun) {
+      term.appendCommand(new Command.ChangeTopic(drop.createCommand()));
+    }
+    return drop;
   }
 
   /** Ends the open entry. It sends nothing. */
