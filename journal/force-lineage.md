@@ -40,4 +40,4 @@ No process has run on C's host or on A's first host in between, and `force` coul
 a crash of both while B is down. A lineage does not help, because only B and the replaced disk have it. Waiting whenever two servers restart together does not help either:
 if C was only cut off, the state equals that after a crash of A alone. The age of a marker would be a guess by the clock.
 
-So it stays a limit, and the command names the absent servers and says to replace or reboot them. A reboot erases the host id by which C confirms A's marker.
+So it stayed a limit at first. [Restart proofs](restart-proofs.md#host-ids-only-in-a-peers-memory) has the change that removed it.

@@ -64,3 +64,22 @@ A rollback on a host that stayed up is now quarantined at once, even with no pee
   that after two crashes. Only refusing to resume after those would exclude it, and `force` already requires that the absent server stays away.
 - A kill between the commit of a boot and its first marker loses a stop token, which only the next boot may use. Accepting an older token would be as safe as a
   rollback to it, but needs an order between tokens and markers, for a window of milliseconds.
+
+## Host ids only in a peer's memory
+
+The first finding above was a wrong answer that three faults could cause: C is given up, A's disk returns from before the `force`, and B is down.
+The state of A and C equals that after both crash while B is down, so any rule treats the two cases alike. The earlier conclusion was to resume in both.
+A wrong answer costs more than a wait, so both now wait.
+
+| Option | Outcome |
+|---|---|
+| `force` refuses if a server has changed its host, unless the operator states that the absent one will not return | Rejected. The operator has already stated that, and it is a promise about the future. Telling a new host from a rebooted one also needs a machine id, which images clone. A stop token whose only holder is C has the same flaw on one host |
+| A restarted peer counts as absent until it is verified | Rejected. C can be verified through B without meeting A, and then still has A's old id |
+| Peers keep host ids only in memory, and a peer without one voids the proof | Safe. But with one server down, any two servers that restart together lose all their proofs, also if they share no shard |
+| The same, but such a peer only counts as absent. The marker lists it until the server is verified | Chosen |
+
+`force` now needs only a fact about the present: the absent servers are stopped. It refuses if one answers a peer but not the command, or the command but not a peer.
+A server that runs and answers nobody cannot be excluded by any rule, since it sees exactly what it sees when B is down and A restarts.
+
+The cost: if all three replicas of a shard are down at once and only two return, they wait for the third, as after a power loss.
+The model has a `force` step now, and finds the old violation if a stopped peer keeps its ids.

@@ -145,13 +145,13 @@ final class PlantedBugs {
         new PlantedBug(
             "another host id does not void a restart proof",
             "peer.RestartProver",
-            "voidProof(peerId);",
+            "handleMismatch(peerId, storedId);",
             ""),
         new PlantedBug(
             "a stop token needs no holder",
             "storage.ProofStore",
-            "token.holderIds().size());",
-            "0);"),
+            "token.holderIds().size(),",
+            "0,"),
         new PlantedBug(
             "a host marker needs no holder of the stop token",
             "peer.RestartProver",

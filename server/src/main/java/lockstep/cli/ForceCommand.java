@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import lockstep.admin.Survivor;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
-import lockstep.cluster.ClusterDescriptor;
 import lockstep.recovery.ForcedRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,21 +77,6 @@ final class ForceCommand extends AdminCommand {
             "forced %d shards; each has one replica until `lockstep status` reports healthy%n",
             steps.size());
       }
-      printAbsentNodeAdvice(recovery.getStatus(), output);
-    }
-  }
-
-  /** The host marker of such a node would confirm a peer's disk from before this command. */
-  private static void printAbsentNodeAdvice(ClusterStatus status, PrintWriter output) {
-    List<Integer> absentNodeIds =
-        status.descriptor().getCurrentNodes().stream()
-            .map(ClusterDescriptor.NodeDescriptor::nodeId)
-            .filter(nodeId -> !status.isNodeUp(nodeId))
-            .toList();
-    if (!absentNodeIds.isEmpty()) {
-      output.printf(
-          "Nodes %s do not know of this recovery. Replace them, or reboot their hosts before they rejoin.%n",
-          absentNodeIds);
     }
   }
 

@@ -17,14 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Checks this node's {@link RestartProof} with its peers, and theirs for them. A peer counts as
  * alive only once it stores this node's host id, which changes by compare-and-set. Any id there
  * that the proof does not name may belong to a run that the disk lacks, so it voids the proof.
+ * A peer with no id may have lost such an id, so it confirms nothing.
  * RestartProofModel checks these rules. Runs on the control loop, unless noted.
  */
 public final class RestartProver {
-  private interface StoreAction {
-    void run() throws IOException;
-  }
+  private record PeerDisk(int nodeId, long incarnation) {}
+
+  private static final long NO_HOST_ID = 0;
 
   private final ProofStore store;
+
+  /**
+   * Only in this process. While it is stopped, {@code force} can let a peer run without replacing
+   * its id here, and a stored id would then confirm that peer's old disk.
+   */
+  private final Map<PeerDisk, Long> hostIdsByPeer = new HashMap<>();
+
   private final Set<Integer> registeredPeerIds = new TreeSet<>();
 
   /** The ids that peers have answered instead of this node's. */
@@ -44,11 +52,16 @@ public final class RestartProver {
 
   /**
    * Returns whether the disk has all that it promised in {@code shard}, provided that a majority of
-   * the shard is alive. Call it after testing that. Thread-safe.
+   * the shard is alive and {@link #canConfirm} it. Call it after testing that. Thread-safe.
    */
   public boolean isProven(int shard) {
     RestartProof proof = store.getProof();
     return proof.requiredHolderCount() == 0 && proof.shards().contains(shard);
+  }
+
+  /** Returns whether live {@code peerId} has always stored the proof's host id. Thread-safe. */
+  public boolean canConfirm(int peerId) {
+    return !store.getProof().unawarePeerIds().contains(peerId);
   }
 
   /** Returns whether the proof for the next boot lists all replicas of this start. Thread-safe. */
@@ -65,7 +78,9 @@ public final class RestartProver {
           ? "it can keep no host marker (" + markerFailure + "), and has no stop token"
           : "it has neither a host marker nor a stop token that lists a shard, as after a power loss or an upgrade";
     } else if (voidingPeerId != null) {
-      return "node " + voidingPeerId + " did not know its host id";
+      return "node " + voidingPeerId + " stored the host id of another run";
+    } else if (!proof.unawarePeerIds().isEmpty()) {
+      return "nodes " + proof.unawarePeerIds() + " did not know its host id, as after their own restart";
     } else if (proof.requiredHolderCount() > 0) {
       return "%d of nodes %s, which ran when it stopped, must answer"
           .formatted(proof.requiredHolderCount(), proof.holderIds());
@@ -81,12 +96,12 @@ public final class RestartProver {
   public void addVerifiedShards(Collection<Integer> shards, boolean isComplete) {
     verifiedShards.addAll(shards);
     RestartProof proof = store.getProof();
-    if (isComplete || proof.requiredHolderCount() == 0) {
+    if (isComplete) {
+      dropInheritedShards();
+    } else if (proof.requiredHolderCount() == 0) {
       Set<Integer> listedShards = new TreeSet<>(verifiedShards);
-      if (!isComplete) {
-        listedShards.addAll(proof.shards());
-      }
-      saveShards(listedShards);
+      listedShards.addAll(proof.shards());
+      saveProof(proof.withShards(List.copyOf(listedShards)));
     }
     isVerified |= isComplete;
   }
@@ -100,11 +115,12 @@ public final class RestartProver {
 
   /** Executes the compare-and-set of {@code peer}, and returns the id that it then has. */
   long handleClaim(PeerHello.Boot peer, HostClaim claim) {
-    long storedId = store.getPeerHostId(peer.nodeId(), peer.incarnation());
+    PeerDisk disk = new PeerDisk(peer.nodeId(), peer.incarnation());
+    long storedId = hostIdsByPeer.getOrDefault(disk, NO_HOST_ID);
     if (storedId != claim.expectedHostId() || storedId == claim.hostId()) {
       return storedId;
     }
-    runStoreAction(() -> store.savePeerHostId(peer.nodeId(), peer.incarnation(), claim.hostId()));
+    hostIdsByPeer.put(disk, claim.hostId());
     return claim.hostId();
   }
 
@@ -112,26 +128,28 @@ public final class RestartProver {
   boolean handleStoredId(int peerId, long storedId) {
     RestartProof proof = store.getProof();
     if (storedId != proof.hostId()) {
-      voidProof(peerId);
+      handleMismatch(peerId, storedId);
       otherIdsByPeer.put(peerId, storedId);
       return false;
     }
     otherIdsByPeer.remove(peerId);
     registeredPeerIds.add(peerId);
     if (proof.requiredHolderCount() > 0
-        && proof.holderIds().stream().filter(registeredPeerIds::contains).count()
+        && proof.holderIds().stream().filter(registeredPeerIds::contains).filter(this::canConfirm).count()
             >= proof.requiredHolderCount()) {
-      saveShards(proof.shards());
+      saveProof(proof.withShards(proof.shards()));
     }
     return true;
   }
 
-  private void voidProof(int peerId) {
-    if (voidingPeerId == null && hasInheritedShards && !isVerified) {
+  private void handleMismatch(int peerId, long storedId) {
+    if (voidingPeerId != null || !hasInheritedShards || isVerified) {
+      return;
+    } else if (storedId == NO_HOST_ID) {
+      saveProof(store.getProof().withUnawarePeer(peerId));
+    } else {
       voidingPeerId = peerId;
-      // They come from the same marker, so a run on another host may have replaced them.
-      runStoreAction(store::deletePeerHostIds);
-      saveShards(verifiedShards);
+      dropInheritedShards();
     }
   }
 
@@ -144,18 +162,21 @@ public final class RestartProver {
     // Of this many, one has a sound disk if this node's is among the damaged minority.
     int minHolderCount = Math.max(1, (replicaCount - 1) / 2);
     if (holderIds.size() >= minHolderCount && store.getProof().requiredHolderCount() == 0) {
+      if (!store.getProof().unawarePeerIds().isEmpty()) {
+        dropInheritedShards();
+      }
       store.saveStopToken(holderIds, minHolderCount);
     }
   }
 
-  private void saveShards(Collection<Integer> shards) {
-    runStoreAction(() -> store.saveProof(store.getProof().withShards(List.copyOf(shards))));
+  private void dropInheritedShards() {
+    saveProof(store.getProof().withVerifiedShards(List.copyOf(verifiedShards)));
   }
 
   /** An outdated marker could prove a rolled-back disk, so a failure halts the node. */
-  private static void runStoreAction(StoreAction action) {
+  private void saveProof(RestartProof proof) {
     try {
-      action.run();
+      store.saveProof(proof);
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot replace or delete the host marker", failure);
     }

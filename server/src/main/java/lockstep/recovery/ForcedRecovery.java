@@ -115,6 +115,7 @@ public final class ForcedRecovery implements Closeable {
         recovery.requireNoRefusal();
         recovery.planSteps();
         recovery.requireNoHiddenNode();
+        recovery.requireNoIsolatedNode();
       }
       return recovery;
     } catch (IOException failure) {
@@ -159,6 +160,24 @@ public final class ForcedRecovery implements Closeable {
         throw new IOException(
             "nothing was changed, because node %d answers nodes %s, but not this command: repeat it on a machine that reaches every running server"
                 .formatted(node.nodeId(), peerIds));
+      }
+    }
+  }
+
+  /** Such a node keeps the old host ids of its peers, which would confirm their old disks. */
+  private void requireNoIsolatedNode() throws IOException {
+    for (ClusterStatus.Shard shard : waitingShards) {
+      for (int nodeId : status.findAwaitedNodeIds(shard)) {
+        List<Integer> peerIds = status.findPeersThatReach(nodeId);
+        List<Integer> separatedIds =
+            shard.replicas().stream()
+                .filter(id -> id != nodeId && status.isNodeUp(id) && !peerIds.contains(id))
+                .toList();
+        if (status.isNodeUp(nodeId) && !separatedIds.isEmpty()) {
+          throw new IOException(
+              "nothing was changed, because node %d is running, but does not answer nodes %s: repair their connections, or stop that server"
+                  .formatted(nodeId, separatedIds));
+        }
       }
     }
   }

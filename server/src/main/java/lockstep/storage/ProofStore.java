@@ -1,7 +1,6 @@
 package lockstep.storage;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import lockstep.wire.Codec;
@@ -20,10 +19,8 @@ public final class ProofStore {
   /** The boot that wrote a marker or a token. */
   record Writer(long bootCounter, long bootId) {}
 
-  record PeerHost(int nodeId, long incarnation, long hostId) {}
-
   /** {@code bootIds} is the history of the disk that the writer ran on. */
-  record Marker(Writer writer, List<Long> bootIds, RestartProof proof, List<PeerHost> peerHosts) {}
+  record Marker(Writer writer, List<Long> bootIds, RestartProof proof) {}
 
   record StopToken(
       Writer writer,
@@ -42,9 +39,6 @@ public final class ProofStore {
 
   private final long nextHostId;
 
-  /** Never on the disk, whose rollback could restore an id that a peer has replaced. */
-  private final List<PeerHost> peerHosts = new ArrayList<>();
-
   private volatile RestartProof proof;
 
   private ProofStore(NodeStorage storage, Disk disk, MarkerStore markers, RandomGenerator random) {
@@ -54,7 +48,7 @@ public final class ProofStore {
     writer = new Writer(storage.getBootCounter(), storage.getBootId());
     initialHostId = random.nextLong(1, Long.MAX_VALUE);
     nextHostId = random.nextLong(1, Long.MAX_VALUE);
-    proof = new RestartProof(initialHostId, initialHostId, List.of(), List.of(), 0);
+    proof = new RestartProof(initialHostId, initialHostId, List.of(), List.of(), 0, List.of());
   }
 
   /**
@@ -96,7 +90,6 @@ public final class ProofStore {
       if (isCurrent && bootIds.contains(marker.writer().bootId())) {
         proof = marker.proof();
         if (marker.writer().bootId() == previousBootId) {
-          peerHosts.addAll(marker.peerHosts());
           return;
         }
       }
@@ -113,7 +106,8 @@ public final class ProofStore {
               token.hostId(),
               token.shards(),
               token.holderIds(),
-              token.holderIds().size());
+              token.holderIds().size(),
+              List.of());
     }
   }
 
@@ -149,38 +143,14 @@ public final class ProofStore {
     }
   }
 
-  /** Returns the host id that a peer has registered, or 0 if it is unknown. */
-  public long getPeerHostId(int nodeId, long incarnation) {
-    return peerHosts.stream()
-        .filter(peer -> peer.nodeId() == nodeId && peer.incarnation() == incarnation)
-        .mapToLong(PeerHost::hostId)
-        .findFirst()
-        .orElse(0);
-  }
-
-  public void savePeerHostId(int nodeId, long incarnation, long hostId) throws IOException {
-    peerHosts.removeIf(peer -> peer.nodeId() == nodeId && peer.incarnation() == incarnation);
-    peerHosts.add(0, new PeerHost(nodeId, incarnation, hostId));
-    peerHosts.removeAll(
-        peerHosts.stream()
-            .filter(peer -> peer.nodeId() == nodeId)
-            .skip(MarkerStore.MAX_INCARNATION_COUNT)
-            .toList());
-    writeMarker();
-  }
-
-  public void deletePeerHostIds() throws IOException {
-    peerHosts.clear();
-    writeMarker();
-  }
-
   /** Returns why this boot leaves no marker, or null. Thread-safe. */
   public @Nullable String getMarkerFailure() {
     return markers.getFailure();
   }
 
   /**
-   * Retires the host id into a stop token. The node must send nothing afterwards.
+   * Retires the host id into a stop token. The proof must have no unaware peer, and the node must
+   * send nothing afterwards.
    *
    * @param requiredHolderCount how many of {@code holderIds} the marker needs from now on, so that
    *     the token and the marker cannot both be used
@@ -190,12 +160,11 @@ public final class ProofStore {
     StopToken token = new StopToken(writer, position, proof.hostId(), proof.shards(), holderIds);
     saveProof(
         new RestartProof(
-            nextHostId, proof.hostId(), proof.shards(), holderIds, requiredHolderCount));
+            nextHostId, proof.hostId(), proof.shards(), holderIds, requiredHolderCount, List.of()));
     tokenFile.write(token);
   }
 
   private void writeMarker() throws IOException {
-
-    markers.write(MARKER_CODEC.encode(new Marker(writer, storage.listBootIds(), proof, peerHosts)));
+    markers.write(MARKER_CODEC.encode(new Marker(writer, storage.listBootIds(), proof)));
   }
 }

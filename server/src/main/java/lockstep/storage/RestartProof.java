@@ -1,6 +1,7 @@
 package lockstep.storage;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A node's claim that its disk has everything that it has promised in {@code shards}. The claim
@@ -10,16 +11,31 @@ import java.util.List;
  * @param previousHostId the id that a clean stop has retired, or {@code hostId} if there is none
  * @param holderIds the peers that stored {@code previousHostId} at that stop
  * @param requiredHolderCount how many of them must still replace it by {@code hostId}
+ * @param unawarePeerIds the peers that have answered with no id. They cannot confirm the claim,
+ *     because they may have stored the id of another run before their own restart
  */
 public record RestartProof(
     long hostId,
     long previousHostId,
     List<Integer> shards,
     List<Integer> holderIds,
-    int requiredHolderCount) {
+    int requiredHolderCount,
+    List<Integer> unawarePeerIds) {
+
+  /** Returns a claim for {@code verifiedShards}, in which no earlier run can matter. */
+  public RestartProof withVerifiedShards(List<Integer> verifiedShards) {
+    return new RestartProof(hostId, previousHostId, verifiedShards, List.of(), 0, List.of());
+  }
 
   /** Returns a claim for {@code newShards} that needs no holder. */
   public RestartProof withShards(List<Integer> newShards) {
-    return new RestartProof(hostId, previousHostId, newShards, List.of(), 0);
+    return new RestartProof(hostId, previousHostId, newShards, List.of(), 0, unawarePeerIds);
+  }
+
+  public RestartProof withUnawarePeer(int peerId) {
+    List<Integer> peerIds =
+        Stream.concat(unawarePeerIds.stream(), Stream.of(peerId)).distinct().toList();
+    return new RestartProof(
+        hostId, previousHostId, shards, holderIds, requiredHolderCount, peerIds);
   }
 }

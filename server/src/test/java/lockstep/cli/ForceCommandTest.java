@@ -81,7 +81,7 @@ class ForceCommandTest {
           .contains("1,2", "the replica on node 0", "Acknowledged writes", "atomicity");
       assertThat(cluster.getStatus().countShardsWithLeader()).isZero();
       assertThat(runForce(cluster, "--accept-data-loss").requireOutput())
-          .contains("forced 4 shards", "Nodes [1, 2] do not know of this recovery");
+          .contains("forced 4 shards");
       // The client has seen log indexes that node 0 never had.
       assertThat(client.call("read-counters", 3)).isEqualTo(List.of(0L, 0L, 0L));
       cluster.restart(0);

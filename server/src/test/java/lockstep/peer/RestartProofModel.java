@@ -27,7 +27,9 @@ final class RestartProofModel {
     PROOF_LISTS_ONLY_VERIFIED_SHARDS,
     PEER_STORES_HOST_ID_BEFORE_ITS_REPORT_COUNTS,
     OTHER_HOST_ID_VOIDS_PROOF,
-    UNKNOWN_HOST_ID_VOIDS_PROOF,
+    PEER_WITHOUT_HOST_ID_CONFIRMS_NOTHING,
+    STOP_DROPS_A_SHARD_WITH_UNAWARE_PEERS,
+    STOPPED_PEER_FORGETS_HOST_IDS,
     PROOF_IS_VOIDED_BEFORE_HOST_ID_IS_REPLACED,
     TOKEN_NEEDS_EVERY_HOLDER,
     MARKER_NEEDS_A_HOLDER_AFTER_A_STOP,
@@ -43,7 +45,7 @@ final class RestartProofModel {
 
   /** Sets of peers and of hosts are bit masks. */
   private record Marker(
-      int hostId, int previousId, int holders, boolean needsAllHolders, boolean listsShard) {}
+      int hostId, int previousId, int holders, boolean needsAllHolders, boolean listsShard, int unawarePeers) {}
 
   private record Token(int hostId, int nextId, int holders, boolean listsShard) {}
 
@@ -97,6 +99,7 @@ final class RestartProofModel {
           appendId(key, ids, marker.hostId);
           appendId(key, ids, canMatch(marker.previousId) ? marker.previousId : NO_ID);
           appendBits(key, marker.holders, marker.needsAllHolders, marker.listsShard);
+          appendBits(key, marker.unawarePeers, false, false);
         }
       }
       for (Disk copy : List.of(disk, image)) {
@@ -203,9 +206,10 @@ final class RestartProofModel {
               token.hostId,
               token.holders,
               rules.contains(Rule.TOKEN_NEEDS_EVERY_HOLDER),
-              token.listsShard);
+              token.listsShard,
+              0);
     } else if (marker == null) {
-      marker = new Marker(++lastId, NO_ID, 0, false, false);
+      marker = new Marker(++lastId, NO_ID, 0, false, false, 0);
     }
     state.host = host;
     state.markers.set(host, marker);
@@ -225,14 +229,15 @@ final class RestartProofModel {
     // Each count excludes the server itself.
     int majorityCount = peerCount / 2;
     int reportCount = Integer.bitCount(state.registeredPeers);
-    int acceptedHolders = marker.holders & state.registeredPeers;
+    int confirmingPeers = state.registeredPeers & ~marker.unawarePeers;
+    int acceptedHolders = marker.holders & confirmingPeers;
     if (marker.holders != 0
         && (marker.needsAllHolders ? acceptedHolders == marker.holders : acceptedHolders != 0)) {
       successors.add(
           marker.needsAllHolders ? "use the token" : "use the marker of a stop",
-          next -> setCondition(next, marker.listsShard));
+          next -> setCondition(next, marker.listsShard, marker.unawarePeers));
     }
-    if (marker.listsShard && marker.holders == 0 && reportCount >= majorityCount && !state.isOpen) {
+    if (marker.listsShard && marker.holders == 0 && Integer.bitCount(confirmingPeers) >= majorityCount && !state.isOpen) {
       successors.add(
           "open by proof",
           next -> {
@@ -242,16 +247,12 @@ final class RestartProofModel {
     }
     if (reportCount > majorityCount
         || !rules.contains(Rule.PEER_STORES_HOST_ID_BEFORE_ITS_REPORT_COUNTS)) {
-      successors.add(
-          "open by the reports of a majority of the others",
-          next -> {
-            next.isOpen = true;
-            next.disk = new Disk(true, next.disk.reachedMarkers, null);
-            advanceLog(next, next.image.hasAllPromises);
-          });
+      successors.add("open by the reports of a majority of the others", RestartProofModel::repairAndOpen);
+    } else if (reportCount == majorityCount && !state.isOpen) {
+      successors.add("force", this::force);
     }
     if (state.isOpen || !rules.contains(Rule.PROOF_LISTS_ONLY_VERIFIED_SHARDS)) {
-      successors.add("list the shard", next -> setCondition(next, true));
+      successors.add("list the shard", next -> setCondition(next, true, 0));
     }
     if (state.isOpen) {
       successors.add("promise", next -> advanceLog(next, false));
@@ -268,6 +269,22 @@ final class RestartProofModel {
     }
   }
 
+  private static void repairAndOpen(State state) {
+    state.isOpen = true;
+    state.disk = new Disk(true, state.disk.reachedMarkers, null);
+    advanceLog(state, state.image.hasAllPromises);
+  }
+
+  /** The operator accepts the loss of earlier promises. The peers that have not reported are stopped. */
+  private void force(State state) {
+    repairAndOpen(state);
+    for (int peer = 0; peer < peerCount; peer++) {
+      if (!contains(state.registeredPeers, peer) && rules.contains(Rule.STOPPED_PEER_FORGETS_HOST_IDS)) {
+        state.storedIds.set(peer, NO_ID);
+      }
+    }
+  }
+
   private static void advanceLog(State state, boolean imageHasAllPromises) {
     state.image =
         withReach(
@@ -277,10 +294,10 @@ final class RestartProofModel {
   }
 
   /** Makes the marker independent of its holders. */
-  private static void setCondition(State state, boolean listsShard) {
+  private static void setCondition(State state, boolean listsShard, int unawarePeers) {
     Marker marker = state.getMarker();
     state.markers.set(
-        state.host, new Marker(marker.hostId, marker.previousId, 0, false, listsShard));
+        state.host, new Marker(marker.hostId, marker.previousId, 0, false, listsShard, listsShard ? unawarePeers : 0));
   }
 
   private void compareAndSet(State state, int peer) {
@@ -289,7 +306,7 @@ final class RestartProofModel {
     if (contains(state.mismatchedPeers, peer)
         || !rules.contains(Rule.PROOF_IS_VOIDED_BEFORE_HOST_ID_IS_REPLACED)
         || (storedId == NO_ID
-            ? !rules.contains(Rule.UNKNOWN_HOST_ID_VOIDS_PROOF)
+            ? !rules.contains(Rule.PEER_WITHOUT_HOST_ID_CONFIRMS_NOTHING)
             : storedId == marker.previousId)) {
       state.storedIds.set(peer, marker.hostId);
     }
@@ -302,19 +319,30 @@ final class RestartProofModel {
       state.mismatchedPeers &= ~(1 << peer);
     } else {
       state.mismatchedPeers |= 1 << peer;
-      if (rules.contains(Rule.OTHER_HOST_ID_VOIDS_PROOF)) {
-        setCondition(state, state.isOpen);
+      Marker marker = state.getMarker();
+      if (state.storedIds.get(peer) != NO_ID) {
+        if (rules.contains(Rule.OTHER_HOST_ID_VOIDS_PROOF)) {
+          setCondition(state, state.isOpen, 0);
+        }
+      } else if (marker.listsShard) {
+        state.markers.set(
+            state.host,
+            new Marker(marker.hostId, marker.previousId, marker.holders, marker.needsAllHolders, true, marker.unawarePeers | 1 << peer));
       }
     }
   }
 
   private void stop(State state, int holders, boolean changesMarker, boolean writesToken) {
     Marker marker = state.getMarker();
+    boolean listsShard =
+        marker.unawarePeers != 0 && rules.contains(Rule.STOP_DROPS_A_SHARD_WITH_UNAWARE_PEERS)
+            ? state.isOpen
+            : marker.listsShard;
     if (changesMarker) {
       int awaitedHolders = rules.contains(Rule.MARKER_NEEDS_A_HOLDER_AFTER_A_STOP) ? holders : 0;
       state.markers.set(
           state.host,
-          new Marker(++lastId, marker.hostId, awaitedHolders, false, marker.listsShard));
+          new Marker(++lastId, marker.hostId, awaitedHolders, false, listsShard, 0));
     }
     if (writesToken) {
       int nextId = rules.contains(Rule.NEXT_HOST_ID_IS_NOT_ON_DISK) ? NO_ID : ++lastId;
@@ -322,7 +350,7 @@ final class RestartProofModel {
           new Disk(
               state.disk.hasAllPromises,
               state.disk.reachedMarkers,
-              new Token(marker.hostId, nextId, holders, marker.listsShard));
+              new Token(marker.hostId, nextId, holders, listsShard));
     }
     state.crash();
   }

@@ -57,7 +57,6 @@ class ProofStoreTest {
     fixture = new StorageFixture(disk, random);
     store = ProofStore.open(fixture.storage, disk, marker, random);
     store.saveProof(store.getProof().withShards(SHARDS));
-    store.savePeerHostId(1, 10, 100);
     fixture.commitRecords(100);
   }
 
@@ -79,14 +78,13 @@ class ProofStoreTest {
   }
 
   @Test
-  void markerCarriesTheProofButNotThePeersOverABootThatItMissed() throws IOException {
+  void markerCarriesTheProofOverABootThatItMissed() throws IOException {
+    store.saveProof(store.getProof().withUnawarePeer(1));
     RestartProof proof = store.getProof();
     assertThat(restart()).isEqualTo(proof);
-    assertThat(store.getPeerHostId(1, 10)).isEqualTo(100);
 
     reopenStorage();
     assertThat(restart()).isEqualTo(proof);
-    assertThat(store.getPeerHostId(1, 10)).isZero();
   }
 
   @Test
@@ -96,9 +94,8 @@ class ProofStoreTest {
     marker.state = null;
 
     RestartProof proof = restart();
-    assertThat(proof).isEqualTo(new RestartProof(proof.hostId(), hostId, SHARDS, HOLDER_IDS, 2));
+    assertThat(proof).isEqualTo(new RestartProof(proof.hostId(), hostId, SHARDS, HOLDER_IDS, 2, List.of()));
     assertThat(proof.hostId()).isNotEqualTo(hostId);
-    assertThat(store.getPeerHostId(1, 10)).isZero();
     marker.state = null;
     assertThat(restart().shards()).isEmpty();
   }
@@ -124,17 +121,5 @@ class ProofStoreTest {
     DirectoryAdoption.prepare(disk).commit(new byte[1]);
     assertThat(restart().shards()).isEmpty();
     assertThat(disk.listFiles()).doesNotContain(FileNames.ADOPTED);
-  }
-
-  @Test
-  void remembersOnlyTheLatestIncarnationsOfAPeer() throws IOException {
-    store.savePeerHostId(2, 20, 200);
-    for (int count = 1; count <= MarkerStore.MAX_INCARNATION_COUNT; count++) {
-      assertThat(store.getPeerHostId(1, 10)).isEqualTo(100);
-      store.savePeerHostId(1, 10 + count, 100 + count);
-    }
-
-    assertThat(store.getPeerHostId(1, 10)).isZero();
-    assertThat(store.getPeerHostId(2, 20)).isEqualTo(200);
   }
 }

@@ -1,19 +1,21 @@
 package lockstep.simulation.workload;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.peer.DataConnections;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
@@ -281,15 +283,31 @@ class RestartProofTest {
     assertResumes(1);
   }
 
-  @Test
-  void bothRunningServersResumeAfterCrashingTogether() {
+  private void crashBothRunningServers() {
     stopHolder();
     restarted.startOutage(false);
     observer.startOutage(false);
     restarted.endOutage();
     observer.endOutage();
+  }
 
-    assertResumes(1);
+  @Test
+  void twoServersThatCrashTogetherWaitForTheThird() {
+    crashBothRunningServers();
+
+    assertWaitsForHolder("did not know its host id");
+  }
+
+  @Test
+  void twoServersThatCrashInTurnResume() {
+    stopHolder();
+    long count = 0;
+    for (SimulatedServer server : List.of(restarted, observer, restarted)) {
+      server.startOutage(false);
+      server.endOutage();
+      assertResumes(++count);
+      nodes.scheduler.runFor(SECOND);
+    }
   }
 
   @ParameterizedTest
@@ -364,7 +382,7 @@ class RestartProofTest {
     if (isStartObserved) {
       nodes.scheduler.runFor(5 * SECOND);
     }
-    // A crash keeps the observer's proof, and erases the positions that it has seen.
+    // A crash erases the host ids and the positions that the observer has seen.
     observer.startOutage(false);
     Client writer = nodes.connectClient();
     CompletableFuture<Long> write = writer.increment(0);
@@ -382,13 +400,12 @@ class RestartProofTest {
   }
 
   /**
-   * Neither the observer nor machine 0 has a trace of the forced run, so without a reboot their
-   * state is that of {@link #bothRunningServersResumeAfterCrashingTogether}.
+   * Neither the observer nor machine 0 has a trace of the forced run, so their state is that of
+   * {@link #twoServersThatCrashTogetherWaitForTheThird}.
    */
   @ParameterizedTest
-  @CsvSource({"true, 20", "false, 0"})
-  void serverThatForceGaveUpConfirmsAnOldDiskUnlessItReboots(
-      boolean isRebooted, long expectedCount) {
+  @ValueSource(booleans = {false, true})
+  void serverThatForceGaveUpConfirmsNoOldDisk(boolean isRebooted) {
     nodes.scheduler.runFor(SECOND);
     observer.startOutage(false);
     restarted.startOutage(false);
@@ -404,17 +421,47 @@ class RestartProofTest {
     restarted.endOutage();
     if (isRebooted) {
       observer.rebootMachine();
-    } else {
-      nodes.cluster.forgetCommittedLogs();
     }
     observer.endOutage();
 
     CompletableFuture<Long> read = nodes.connectClient().readCount(0);
-    if (isRebooted) {
-      nodes.assertUnanswered(read);
-      holder.endOutage();
-    }
-    assertThat(nodes.awaitResult(read)).isEqualTo(expectedCount);
+    nodes.assertUnanswered(read);
+    holder.endOutage();
+    assertThat(nodes.awaitResult(read)).isEqualTo(20);
+  }
+
+  /** The observer stores the host id after the first answer, which must not count later. */
+  @Test
+  void peerThatLackedTheHostIdConfirmsNoLaterStart() {
+    crashBothRunningServers();
+    nodes.scheduler.runFor(5 * SECOND);
+    restarted.startOutage(false);
+    restarted.endOutage();
+    nodes.scheduler.runFor(5 * SECOND);
+    restarted.startCleanOutage();
+    restarted.rebootMachine();
+    restarted.endOutage();
+
+    assertWaitsForHolder("stop token that lists a shard");
+  }
+
+  /** Only the shards that need the confirmation of the other restarted server wait. */
+  @Test
+  void restartOfAServerWithoutTheShardKeepsTheProof() {
+    ScriptedNodes four = new ScriptedNodes(4, 3, 1, Duration.ofHours(1));
+    SimulatedServer leader = four.getLeader(0);
+    four.scheduler.runFor(SECOND);
+    List<Integer> memberIds =
+        four.getReplicaStatus(leader, 0).members().stream().map(MemberStatus::nodeId).toList();
+    Map<Boolean, List<SimulatedServer>> peersByMembership =
+        four.getPeers(leader).stream()
+            .collect(partitioningBy(peer -> memberIds.contains(peer.getOptions().nodeId())));
+    List<SimulatedServer> crashed = List.of(leader, peersByMembership.get(false).get(0));
+    peersByMembership.get(true).get(0).startOutage(true);
+    crashed.forEach(server -> server.startOutage(false));
+    crashed.forEach(SimulatedServer::endOutage);
+
+    assertThat(four.awaitResult(four.connectClient().increment(0))).isEqualTo(1);
   }
 
   /** The reboot erases the observer's host id, before the two meet again. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import lockstep.peer.PeerDirectory;
+import lockstep.peer.RestartProver;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Member;
 import lockstep.raft.Membership;
@@ -304,15 +305,17 @@ public final class RecoveryGate {
    * had a majority of the other voters store it, or all nodes if this one is the sole voter.
    */
   private boolean hasHostIdQuorum(Membership membership) {
+    RestartProver prover = context.getServices().prover();
     int voterCount = membership.getVoters().size();
     if (voterCount == 1) {
-      return directory.getDescriptor().replicaCount() > 1 && !reportsByNode.isEmpty();
+      return directory.getDescriptor().replicaCount() > 1
+          && reportsByNode.keySet().stream().anyMatch(prover::canConfirm);
     }
     int absentCount = 0;
     int unverifiedCount = 0;
     for (Member voter : membership.getVoters()) {
       LogReport report = reportsByNode.get(voter.nodeId());
-      if (report == null) {
+      if (report == null || !prover.canConfirm(voter.nodeId())) {
         absentCount += voter.nodeId() == directory.getOwnNodeId() ? 0 : 1;
       } else if (report.summary() == null || !report.summary().isVerified()) {
         unverifiedCount++;
