@@ -78,7 +78,7 @@ Transfers among 24 refs, 12 of them watched, ran with that mover in these cases:
 | Finding | Outcome |
 |---|---|
 | A read that waits for a lost pool timed out with a message that blamed its healthy home | The message lists the shards without a leader |
-| The manual said that a key keeps the pool's value if only its home loses entries. If the home loses an acknowledged `Return`, it falls back to a copy that can be as old as the move | The manual and the plan of `force` say so, and `RecoveredMoveTest` pins it. A remedy would make pools keep returned values without a bound |
+| The manual said that a key keeps the pool's value if only its home loses entries. If the home loses an acknowledged `Return`, it falls back to a copy that can be as old as the move | Fixed by [retained returns](#retained-returns) |
 | A `deref` just after a `swap-async!` saw it in 300 of 300 calls at the home, and in 29 on a moved key | Nothing promised that order. The guarantees now exclude it |
 | `checkNoAborts` excuses every abort of a shard that has ever moved a key | Unchanged. Excusing only those before the shard's next execution failed 2 of 8 Zipf runs, probably on waiters that abort later |
 
@@ -89,3 +89,19 @@ can double their memory. In one attempt with 70 keys of 4 MB, all but 5 returned
 
 A read sends a `Copy` to the home whatever its memory, so keys that had grown to megabytes in a pool could double their memory in one scan.
 Refusing the copy would fail reads in a shortage. Instead a key above 128 KiB returns at the next tick, which bounds what the home has not counted.
+
+## Retained returns
+
+**Problem.** A forced home that lacked an acknowledged `Return` continued from its copy, which can be as old as the move. A replica that was
+milliseconds behind could so lose hours of writes that a healthy pool had acknowledged. The home needs no new rule: it already accepts a repeated `Return` by its move id.
+The question is how long the pool keeps one.
+
+| Option | Outcome |
+|---|---|
+| For good | Rejected. The state grows with every key that was ever busy |
+| For some time, or up to some size | Rejected. A replica can be down for longer, and one large value displaces all others |
+| Refresh the home's copy every few seconds | Rejected. It bounds the loss and does not remove it, and costs two commands per key and interval |
+| Until all replicas of the home have synced it. While one is down and 8 MiB are retained, keys stay at the pool | Chosen |
+| Also keep the newest 512 KiB after that | Chosen. `force` can choose a quarantine or a replaced replica, and a pool with few returns sends no query at all |
+
+No bounded state covers a copy of any age. For one that lacks a released return, the home logs the keys that fall back.

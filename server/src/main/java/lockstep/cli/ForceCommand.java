@@ -26,7 +26,6 @@ final class ForceCommand extends AdminCommand {
       What may be lost on these shards:
         - Acknowledged writes, puts and acks that the chosen copy lacks. The choice is final.
         - The atomicity of cross-shard transactions among them: their other parts stay applied.
-        - A busy key's writes since it moved to one of shards 0 to 7, if a chosen copy lacks its arrival or return.
         - All sessions. Requests in progress get an unknown outcome, and held values are delivered again.
       """;
 

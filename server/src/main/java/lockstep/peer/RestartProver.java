@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks this node's {@link RestartProof} with its peers, and theirs for them. A peer counts as
  * alive only once it stores this node's host id, which changes by compare-and-set. Any id there
- * that the proof does not name may belong to a run that the disk lacks, so it voids the proof.
- * A peer with no id may have lost such an id, so it confirms nothing.
- * RestartProofModel checks these rules. Runs on the control loop, unless noted.
+ * that the proof does not name may belong to a run that the disk lacks, so it voids the proof. A
+ * peer with no id may have lost such an id, so it confirms nothing. RestartProofModel checks these
+ * rules. Runs on the control loop, unless noted.
  */
 public final class RestartProver {
   private record PeerDisk(int nodeId, long incarnation) {}
@@ -80,7 +80,9 @@ public final class RestartProver {
     } else if (voidingPeerId != null) {
       return "node " + voidingPeerId + " stored the host id of another run";
     } else if (!proof.unawarePeerIds().isEmpty()) {
-      return "nodes " + proof.unawarePeerIds() + " did not know its host id, as after their own restart";
+      return "nodes "
+          + proof.unawarePeerIds()
+          + " did not know its host id, as after their own restart";
     } else if (proof.requiredHolderCount() > 0) {
       return "%d of nodes %s, which ran when it stopped, must answer"
           .formatted(proof.requiredHolderCount(), proof.holderIds());
@@ -135,7 +137,10 @@ public final class RestartProver {
     otherIdsByPeer.remove(peerId);
     registeredPeerIds.add(peerId);
     if (proof.requiredHolderCount() > 0
-        && proof.holderIds().stream().filter(registeredPeerIds::contains).filter(this::canConfirm).count()
+        && proof.holderIds().stream()
+                .filter(registeredPeerIds::contains)
+                .filter(this::canConfirm)
+                .count()
             >= proof.requiredHolderCount()) {
       saveProof(proof.withShards(proof.shards()));
     }

@@ -160,6 +160,13 @@ public final class LeaderRole implements Role {
     return index;
   }
 
+  /** Returns the highest index that every replica, reachable or not, has synced. */
+  public long getFullyReplicatedIndex() {
+    return replicators.stream()
+        .mapToLong(Replicator::getSyncedIndex)
+        .reduce(log.getSyncedIndex(), Math::min);
+  }
+
   /** Returns the lowest index that a reachable replica still needs; above the log if none does. */
   public long getFirstNeededIndex() {
     long index = log.getLastIndex() + 1;

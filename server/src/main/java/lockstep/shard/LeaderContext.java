@@ -33,6 +33,9 @@ public interface LeaderContext {
   /** Returns the index of the last entry that is known to have committed. */
   long getCommitIndex();
 
+  /** Returns the index of the last entry that all replicas are known to have synced. */
+  long getFullyReplicatedIndex();
+
   /** Returns the receipt for the entry at {@code index}, which may be the open one. */
   CommitReceipt createReceipt(long index);
 

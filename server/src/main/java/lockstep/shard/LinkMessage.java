@@ -188,6 +188,19 @@ public sealed interface LinkMessage {
   @Tag(162)
   record AcceptKey(ObjectName key) implements LinkMessage {}
 
+  /** Concerns the first {@link #commandCount} link commands from a pool to a home. */
+  sealed interface ReplicationCheck extends LinkMessage {
+    long commandCount();
+  }
+
+  /** Asks for {@link ConfirmReplication} of commands that the home has acknowledged. */
+  @Tag(163)
+  record QueryReplication(long commandCount) implements ReplicationCheck {}
+
+  /** Every replica of the home has synced the commands. */
+  @Tag(164)
+  record ConfirmReplication(long commandCount) implements ReplicationCheck {}
+
   /** The refresh of {@code key} waits for a grant to unreachable {@code shard}. It is a hint. */
   @Tag(160)
   record RefreshStuck(ObjectName key, int shard) implements LinkMessage {}

@@ -9,13 +9,21 @@ import lockstep.time.Timeouts;
  *
  * @param maxBatchSize the most due puts in one command, and the most TTL deletions in one input
  * @param topicLayout the sizes for new topics
+ * @param retainedReturnBytes the size of the newest returns of keys that a pool keeps although all
+ *     replicas of their homes have them
  */
-public record ShardOptions(Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout) {
+public record ShardOptions(
+    Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout, int retainedReturnBytes) {
   private static final int DEFAULT_MAX_BATCH_SIZE = 1024;
+  private static final int DEFAULT_RETAINED_RETURN_BYTES = 512 << 10;
 
   public static final ShardOptions DEFAULTS = new ShardOptions(Timeouts.DEFAULTS);
 
   public ShardOptions(Timeouts timeouts) {
     this(timeouts, DEFAULT_MAX_BATCH_SIZE, TopicLayout.DEFAULT);
+  }
+
+  public ShardOptions(Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout) {
+    this(timeouts, maxBatchSize, topicLayout, DEFAULT_RETAINED_RETURN_BYTES);
   }
 }

@@ -45,7 +45,12 @@ final class RestartProofModel {
 
   /** Sets of peers and of hosts are bit masks. */
   private record Marker(
-      int hostId, int previousId, int holders, boolean needsAllHolders, boolean listsShard, int unawarePeers) {}
+      int hostId,
+      int previousId,
+      int holders,
+      boolean needsAllHolders,
+      boolean listsShard,
+      int unawarePeers) {}
 
   private record Token(int hostId, int nextId, int holders, boolean listsShard) {}
 
@@ -237,7 +242,10 @@ final class RestartProofModel {
           marker.needsAllHolders ? "use the token" : "use the marker of a stop",
           next -> setCondition(next, marker.listsShard, marker.unawarePeers));
     }
-    if (marker.listsShard && marker.holders == 0 && Integer.bitCount(confirmingPeers) >= majorityCount && !state.isOpen) {
+    if (marker.listsShard
+        && marker.holders == 0
+        && Integer.bitCount(confirmingPeers) >= majorityCount
+        && !state.isOpen) {
       successors.add(
           "open by proof",
           next -> {
@@ -247,7 +255,8 @@ final class RestartProofModel {
     }
     if (reportCount > majorityCount
         || !rules.contains(Rule.PEER_STORES_HOST_ID_BEFORE_ITS_REPORT_COUNTS)) {
-      successors.add("open by the reports of a majority of the others", RestartProofModel::repairAndOpen);
+      successors.add(
+          "open by the reports of a majority of the others", RestartProofModel::repairAndOpen);
     } else if (reportCount == majorityCount && !state.isOpen) {
       successors.add("force", this::force);
     }
@@ -275,11 +284,15 @@ final class RestartProofModel {
     advanceLog(state, state.image.hasAllPromises);
   }
 
-  /** The operator accepts the loss of earlier promises. The peers that have not reported are stopped. */
+  /**
+   * The operator accepts the loss of earlier promises. The peers that have not reported are
+   * stopped.
+   */
   private void force(State state) {
     repairAndOpen(state);
     for (int peer = 0; peer < peerCount; peer++) {
-      if (!contains(state.registeredPeers, peer) && rules.contains(Rule.STOPPED_PEER_FORGETS_HOST_IDS)) {
+      if (!contains(state.registeredPeers, peer)
+          && rules.contains(Rule.STOPPED_PEER_FORGETS_HOST_IDS)) {
         state.storedIds.set(peer, NO_ID);
       }
     }
@@ -297,7 +310,9 @@ final class RestartProofModel {
   private static void setCondition(State state, boolean listsShard, int unawarePeers) {
     Marker marker = state.getMarker();
     state.markers.set(
-        state.host, new Marker(marker.hostId, marker.previousId, 0, false, listsShard, listsShard ? unawarePeers : 0));
+        state.host,
+        new Marker(
+            marker.hostId, marker.previousId, 0, false, listsShard, listsShard ? unawarePeers : 0));
   }
 
   private void compareAndSet(State state, int peer) {
@@ -327,7 +342,13 @@ final class RestartProofModel {
       } else if (marker.listsShard) {
         state.markers.set(
             state.host,
-            new Marker(marker.hostId, marker.previousId, marker.holders, marker.needsAllHolders, true, marker.unawarePeers | 1 << peer));
+            new Marker(
+                marker.hostId,
+                marker.previousId,
+                marker.holders,
+                marker.needsAllHolders,
+                true,
+                marker.unawarePeers | 1 << peer));
       }
     }
   }
@@ -341,8 +362,7 @@ final class RestartProofModel {
     if (changesMarker) {
       int awaitedHolders = rules.contains(Rule.MARKER_NEEDS_A_HOLDER_AFTER_A_STOP) ? holders : 0;
       state.markers.set(
-          state.host,
-          new Marker(++lastId, marker.hostId, awaitedHolders, false, listsShard, 0));
+          state.host, new Marker(++lastId, marker.hostId, awaitedHolders, false, listsShard, 0));
     }
     if (writesToken) {
       int nextId = rules.contains(Rule.NEXT_HOST_ID_IS_NOT_ON_DISK) ? NO_ID : ++lastId;

@@ -17,6 +17,8 @@ import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.link.LinkCommand;
+import lockstep.shard.topic.TopicLayout;
+import lockstep.time.Timeouts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -441,16 +443,22 @@ class KeyMoveTest {
   }
 
   @Test
-  void stateHasItsFormerSizeOnceTheKeyHasReturned() {
+  void stateHasItsFormerSizeOnceTheReturnIsReleased() {
+    ShardOptions options =
+        new ShardOptions(
+            Timeouts.DEFAULTS, 1024, TopicLayout.DEFAULT, /* retainedReturnBytes= */ 1);
+    ShardFixture cluster = new ShardFixture(3, options);
+    cluster.connect(HOME).append("a", key);
+    cluster.settle();
     List<Long> sizes =
-        fixture.shards.stream().map(shard -> shard.getStatistics().stateBytes()).toList();
-    moveKey(POOL);
-    fixture.advanceTime(Duration.ofMillis(500));
-    assertThat(fixture.shards.get(POOL).getStatistics().stateBytes())
+        cluster.shards.stream().map(shard -> shard.getStatistics().stateBytes()).toList();
+    cluster.requestMove(key, POOL);
+    cluster.advanceTime(Duration.ofMillis(500));
+    assertThat(cluster.shards.get(POOL).getStatistics().stateBytes())
         .isGreaterThan(sizes.get(POOL));
-    moveKey(HOME);
-    fixture.advanceTime(Duration.ofMillis(500));
-    assertThat(fixture.shards.stream().map(shard -> shard.getStatistics().stateBytes()))
+    cluster.requestMove(key, HOME);
+    cluster.advanceTime(Duration.ofMillis(500));
+    assertThat(cluster.shards.stream().map(shard -> shard.getStatistics().stateBytes()))
         .containsExactlyElementsOf(sizes);
   }
 

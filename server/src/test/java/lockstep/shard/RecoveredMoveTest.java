@@ -12,6 +12,7 @@ import lockstep.shard.state.ShardState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -162,16 +163,99 @@ class RecoveredMoveTest {
     checkKey(fixture);
   }
 
-  /** The pool keeps nothing of a key once the home has acknowledged its return. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void homeThatForgetsAnAcknowledgedReturnKeepsTheWritesOfThePool(boolean remembersMove) {
+    StateMachine beforeMove = copyState(HOME);
+    advanceTo(Stage.ADOPT_APPLIED);
+    StateMachine survivor = remembersMove ? copyState(HOME) : beforeMove;
+    moveKey(HOME);
+    fixture.advanceTime(Duration.ofSeconds(10));
+    fixture.failOver(POOL);
+    forceShard(HOME, survivor, 1);
+    checkKey(fixture);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "2, 0", "0, 0"})
+  void homeThatForgetsTwoReturnsKeepsTheLaterOne(int firstPool, int secondPool) {
+    StateMachine survivor = copyState(HOME);
+    for (int pool : List.of(firstPool, secondPool)) {
+      moveKey(pool);
+      appendOn(pool, "b");
+      moveKey(HOME);
+    }
+    fixture.advanceTime(Duration.ofSeconds(10));
+    forceShard(HOME, survivor, 1);
+    checkKey(fixture);
+  }
+
   @Test
-  void homeThatForgetsAnAcknowledgedReturnContinuesFromItsCopy() {
+  void backupBeforeThePoolsReportHasAForgottenReturn() throws IOException {
     advanceTo(Stage.ADOPT_APPLIED);
     StateMachine survivor = copyState(HOME);
     moveKey(HOME);
     fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.holdMessages(envelope -> true);
     forceShard(HOME, survivor, 1);
-    expected = "a";
+    checkKey(restoreBackup(List.of(POOL, HOME, SECOND_POOL)));
+  }
+
+  @Test
+  void retainedReturnUndoesNoLaterWrite() throws IOException {
+    advanceTo(Stage.RETURN_APPLIED);
+    fixture.advanceTime(Duration.ofSeconds(10));
+    checkKey(restoreBackup(List.of(POOL, HOME, SECOND_POOL)));
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      forceShard(HOME, copyState(HOME), epoch);
+      fixture.advanceTime(Duration.ofSeconds(1));
+      appendOn(HOME, "b");
+    }
     checkKey(fixture);
+  }
+
+  private long measureRetainedBytes() throws IOException {
+    return RecoveredTransactionTest.copyState(fixture, POOL)
+        .adoptedKeys
+        .returns
+        .estimateHeapBytes();
+  }
+
+  /** Moves new keys to the pool, lets each grow by 100 KB there, and requests its return. */
+  private void cycleLargeKeys(int count) {
+    for (int index = 0; index < count; index++) {
+      ObjectName name = fixture.createName("large" + index + "-", HOME);
+      fixture.requestMove(name, POOL);
+      fixture.settle();
+      fixture.connect(POOL).append("x".repeat(100_000), name);
+      fixture.settle();
+      fixture.requestMove(name, HOME);
+      fixture.settle();
+    }
+    fixture.advanceTime(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void poolReleasesAllButTheNewestReturns() throws IOException {
+    cycleLargeKeys(30);
+    int keptBytes = ShardOptions.DEFAULTS.retainedReturnBytes();
+    assertThat(measureRetainedBytes()).isBetween(keptBytes - 110_000L, (long) keptBytes);
+  }
+
+  @Test
+  void poolKeepsKeysInsteadOfReleasingReturnsThatAReplicaOfTheHomeLacks() throws IOException {
+    advanceTo(Stage.ADOPT_APPLIED);
+    StateMachine survivor = copyState(HOME);
+    fixture.shards.get(HOME).maxFullyReplicatedIndex = fixture.shards.get(HOME).getLastIndex();
+    moveKey(HOME);
+    cycleLargeKeys(100);
+    assertThat(measureRetainedBytes()).isBetween(8L << 20, (8L << 20) + 110_000);
+
+    forceShard(HOME, survivor, 1);
+    fixture.shards.get(HOME).maxFullyReplicatedIndex = Long.MAX_VALUE;
+    fixture.advanceTime(Duration.ofSeconds(5));
+    checkKey(fixture);
+    assertThat(measureRetainedBytes()).isLessThanOrEqualTo(1 << 20);
   }
 
   @Test

@@ -40,6 +40,8 @@ final class TestShard implements LeaderContext {
   /** Limits the commit index that the leader sees, while it still gets inputs. */
   long maxCommitIndex = Long.MAX_VALUE;
 
+  long maxFullyReplicatedIndex = Long.MAX_VALUE;
+
   /** Whether the shard has no majority: it gets no input and commits nothing. */
   boolean isDown;
 
@@ -177,6 +179,11 @@ final class TestShard implements LeaderContext {
   @Override
   public long getCommitIndex() {
     return Math.min(lastIndex, maxCommitIndex);
+  }
+
+  @Override
+  public long getFullyReplicatedIndex() {
+    return Math.min(getCommitIndex(), maxFullyReplicatedIndex);
   }
 
   @Override

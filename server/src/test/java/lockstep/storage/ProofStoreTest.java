@@ -94,7 +94,8 @@ class ProofStoreTest {
     marker.state = null;
 
     RestartProof proof = restart();
-    assertThat(proof).isEqualTo(new RestartProof(proof.hostId(), hostId, SHARDS, HOLDER_IDS, 2, List.of()));
+    assertThat(proof)
+        .isEqualTo(new RestartProof(proof.hostId(), hostId, SHARDS, HOLDER_IDS, 2, List.of()));
     assertThat(proof.hostId()).isNotEqualTo(hostId);
     marker.state = null;
     assertThat(restart().shards()).isEmpty();

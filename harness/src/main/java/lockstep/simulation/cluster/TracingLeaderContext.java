@@ -37,6 +37,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public long getFullyReplicatedIndex() {
+    return delegate.getFullyReplicatedIndex();
+  }
+
+  @Override
   public CommitReceipt createReceipt(long index) {
     return delegate.createReceipt(index);
   }

@@ -398,6 +398,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public long getFullyReplicatedIndex() {
+    return leader.getFullyReplicatedIndex();
+  }
+
+  @Override
   public CommitReceipt createReceipt(long index) {
     return receipts.createReceipt(index);
   }

@@ -112,7 +112,8 @@ public final class LeaderDispatcher implements ShardLeader {
             transport,
             grantedKeys,
             barriers,
-            refresher);
+            refresher,
+            options);
     placer = new KeyPlacer(term, selector.loads, mover);
     watches = new WatchStreams(term, state.sessions, state.objects, state.watches, gateway);
     WatchOperations watchOperations =
@@ -306,6 +307,8 @@ public final class LeaderDispatcher implements ShardLeader {
       mover.handleOffer(source, offer.key());
     } else if (message instanceof LinkMessage.AcceptKey acceptance) {
       mover.handleAcceptance(source, acceptance.key());
+    } else if (message instanceof LinkMessage.ReplicationCheck check) {
+      mover.handleReplicationCheck(source, check);
     } else if (message instanceof LinkMessage.RefreshStuck stuck) {
       refresher.failWaiters(stuck.key(), stuck.shard());
     } else if (message instanceof LinkMessage.ProbeStuck reply) {

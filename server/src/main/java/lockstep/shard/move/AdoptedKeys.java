@@ -83,6 +83,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
   private final LinkTable links;
   private final KeyImages images;
   private final Map<ObjectName, AdoptedKey> keys = new LinkedHashMap<>();
+  public final RetainedReturns returns;
 
   public AdoptedKeys(
       int shard, ObjectTable objects, BundleStore bundles, ClaimTable claims, LinkTable links) {
@@ -91,6 +92,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
     this.claims = claims;
     this.links = links;
     images = new KeyImages(objects, bundles);
+    returns = new RetainedReturns(links);
   }
 
   private @Nullable AdoptedKey findKey(ObjectName name) {
@@ -112,7 +114,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
   }
 
   public long estimateHeapBytes() {
-    return MovedKeys.estimateHeapBytes(keys.keySet());
+    return MovedKeys.estimateHeapBytes(keys.keySet()) + returns.estimateHeapBytes();
   }
 
   /** Returns the nonce that the home of {@code name} waits for, or {@link #NO_NONCE}. */
@@ -156,6 +158,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
     key.isMirrored = adopt.isWatched();
     key.homeBundleId = KeyImages.findBundleId(adopt.image().object());
     keys.put(key.name, key);
+    returns.removeReturn(key.name);
     claims.recordPosition(adopt.position());
   }
 
@@ -169,7 +172,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
         key.home);
     // The restart of the link can repeat the command to a home that has lost the bundle.
     KeyImage image = images.readImage(name, key.lag, null);
-    links.sendCommand(
+    returns.sendReturn(
         key.home,
         new LinkCommand.Return(
             name,
@@ -230,11 +233,15 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
     links.sendCommand(key.home, new LinkCommand.Mirror(key.moveId, ++key.version, write, bundle));
   }
 
-  /** Suspends the keys of {@code home}, whose link has restarted, and reports them to it. */
+  /**
+   * Repeats the returns to {@code home}, whose link has restarted, and suspends and reports its
+   * keys.
+   */
   public void reportKeys(int home) {
     if (shard >= MovedKeys.MAX_POOL_COUNT) {
       return;
     }
+    returns.repeatReturns(home);
     List<AdoptedKey> homeKeys = keys.values().stream().filter(key -> key.home == home).toList();
     for (AdoptedKey key : homeKeys) {
       key.isSuspended = true;
@@ -286,6 +293,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
                         key.nonce,
                         key.isSuspended))
             .toList());
+    returns.capture(snapshot);
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
@@ -299,5 +307,6 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
       key.isSuspended = image.isSuspended();
       keys.put(key.name, key);
     }
+    returns.restore(snapshot);
   }
 }

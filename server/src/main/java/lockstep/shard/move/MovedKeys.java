@@ -45,18 +45,27 @@ public final class MovedKeys {
   /** That of a copy from which no mirrored write continues. */
   private static final long UNKNOWN_VERSION = -1;
 
+  private enum Status {
+    CONFIRMED,
+    /** The link has restarted, and the pool has not reported the move since. */
+    UNCONFIRMED,
+    /** The key has arrived at the suspended home. */
+    RETURNED
+  }
+
   /**
    * @param moveId increases with each move from this home
    * @param version counts the updates of the copy in this move, or is {@link #UNKNOWN_VERSION}
-   * @param isConfirmed false from a restart of the link until the pool reports this move
    */
-  private record Move(ObjectName key, int pool, long moveId, long version, boolean isConfirmed) {
+  private record Move(ObjectName key, int pool, long moveId, long version, Status status) {
     Move withVersion(long newVersion) {
-      return new Move(key, pool, moveId, newVersion, isConfirmed);
+      return new Move(key, pool, moveId, newVersion, status);
     }
 
     Move asUnconfirmed() {
-      return new Move(key, pool, moveId, version, /* isConfirmed= */ false);
+      return status == Status.RETURNED
+          ? this
+          : new Move(key, pool, moveId, version, Status.UNCONFIRMED);
     }
   }
 
@@ -111,6 +120,14 @@ public final class MovedKeys {
     return Collections.unmodifiableSet(moves.keySet());
   }
 
+  /** Returns the keys for which no report or return has arrived since their link restarted. */
+  public List<ObjectName> listUnconfirmedKeys() {
+    return moves.values().stream()
+        .filter(move -> move.status() == Status.UNCONFIRMED)
+        .map(Move::key)
+        .toList();
+  }
+
   public long getMoveCount() {
     return moveCount;
   }
@@ -153,7 +170,7 @@ public final class MovedKeys {
         lastMoveId + 1,
         pool);
     moveCount++;
-    moves.put(key, new Move(key, pool, ++lastMoveId, 0, /* isConfirmed= */ true));
+    moves.put(key, new Move(key, pool, ++lastMoveId, 0, Status.CONFIRMED));
     links.sendCommand(
         pool,
         new LinkCommand.Adopt(
@@ -232,15 +249,14 @@ public final class MovedKeys {
     }
   }
 
-  /** A restarted link repeats the returns in its outbox, which may be from earlier moves. */
+  /** A restarted link repeats the retained returns, which may be from earlier moves. */
   private void acceptReturn(int pool, LinkCommand.Return returned) {
     ObjectName key = returned.key();
     if (!isLatestMove(key, pool, returned.moveId())) {
       return;
     } else if (isSuspended) {
       // Another pool may yet report an earlier or a later move of the key.
-      moves.put(
-          key, new Move(key, pool, returned.moveId(), UNKNOWN_VERSION, /* isConfirmed= */ false));
+      moves.put(key, new Move(key, pool, returned.moveId(), UNKNOWN_VERSION, Status.RETURNED));
     } else {
       moves.remove(key);
     }
@@ -279,7 +295,7 @@ public final class MovedKeys {
                 && move.moveId() == adoption.moveId()
                 && move.version() == adoption.version();
         long version = hasVersion ? adoption.version() : UNKNOWN_VERSION;
-        moves.put(key, new Move(key, pool, adoption.moveId(), version, /* isConfirmed= */ true));
+        moves.put(key, new Move(key, pool, adoption.moveId(), version, Status.CONFIRMED));
         objects.applyWrite(new ObjectWrite.SetTtl(key, TimeToLive.UNLIMITED));
       }
     }
@@ -300,7 +316,7 @@ public final class MovedKeys {
 
   /** Tells {@code pool} which keys it keeps. The copies of its other keys become the objects. */
   private void confirmKeys(int pool) {
-    moves.values().removeIf(move -> move.pool() == pool && !move.isConfirmed());
+    moves.values().removeIf(move -> move.pool() == pool && move.status() != Status.CONFIRMED);
     List<LinkCommand.Confirmation> confirmations =
         moves.values().stream()
             .filter(move -> move.pool() == pool)

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import lockstep.shard.link.Link;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.MovedKeys;
@@ -35,6 +36,9 @@ public final class BackupResolver {
   private final Map<Integer, List<PendingUpdate>> updatesByHome = new HashMap<>();
   private final Set<Integer> usedPools = new TreeSet<>();
 
+  /** The homes that were forced, and may still lack returns that their pools retain. */
+  private final Set<Integer> suspendedHomes = new TreeSet<>();
+
   /** Resolves {@code states}, which has every shard of a backup at its index. */
   public static void resolveStates(List<ShardState> states) {
     BackupResolver resolver = new BackupResolver();
@@ -47,6 +51,12 @@ public final class BackupResolver {
   public void addOutboxes(ShardState state) {
     if (!state.adoptedKeys.getKeys().isEmpty()) {
       usedPools.add(state.shard);
+    }
+    if (state.movedKeys.isSuspended()) {
+      suspendedHomes.add(state.shard);
+      IntStream.range(0, MovedKeys.MAX_POOL_COUNT)
+          .filter(state.movedKeys::isAwaiting)
+          .forEach(usedPools::add);
     }
     for (Link link : state.links.findUsedLinks()) {
       if (!StateRecovery.listUpdates(state, link.getShard()).isEmpty()) {
@@ -68,6 +78,7 @@ public final class BackupResolver {
   }
 
   private void collectUpdates(ShardState pool) {
+    suspendedHomes.forEach(pool.adoptedKeys.returns::repeatReturns);
     endAttemptsAndAdoptions(pool);
     for (Link link : pool.links.findUsedLinks()) {
       for (LinkCommand command : link.decodeOutbox()) {
@@ -87,6 +98,7 @@ public final class BackupResolver {
   public void resolveState(ShardState state) {
     endAttemptsAndAdoptions(state);
     receiveMovedKeys(state);
+    state.adoptedKeys.returns.clear();
     state.links.clearLinks();
   }
 

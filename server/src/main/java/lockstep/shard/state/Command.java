@@ -407,6 +407,15 @@ public sealed interface Command {
     }
   }
 
+  /** Drops the retained returns among the first {@code commandCount} commands to {@code home}. */
+  @Tag(164)
+  record ReleaseReturns(int home, long commandCount) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.adoptedKeys.returns.releaseReturns(home, commandCount);
+    }
+  }
+
   /** Drops acknowledged commands from outboxes. */
   @Tag(32)
   record TrimOutboxes(List<LinkPosition> positions) implements Command {

@@ -50,7 +50,10 @@ public final class StateRecovery {
   static void restartLink(ShardState state, int shard, int epoch) {
     List<LinkCommand> updates = listUpdates(state, shard);
     state.links.getLink(shard).restart(epoch);
-    updates.forEach(command -> state.links.sendCommand(shard, command));
+    // The report repeats the returns, also those that have left the outbox.
+    updates.stream()
+        .filter(command -> !(command instanceof LinkCommand.Return))
+        .forEach(command -> state.links.sendCommand(shard, command));
     state.adoptedKeys.reportKeys(shard);
     state.movedKeys.awaitReport(shard);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.ShardOptions;
 import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.GrantedKeys;
@@ -15,6 +16,8 @@ import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.state.Command;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Logs the moves of keys between their homes and pools, and the link commands that follow. */
 public final class KeyMover {
@@ -36,6 +39,8 @@ public final class KeyMover {
   /** Bounds the work of a scan's page, and the size of a pool's report. */
   public static final int MAX_MOVED_KEYS = 4096;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(KeyMover.class);
+
   private final Term term;
   private final ObjectTable objectTable;
   private final MovedKeys movedKeys;
@@ -44,6 +49,7 @@ public final class KeyMover {
   private final GrantedKeys grantedKeys;
   private final Barriers barriers;
   private final CopyRefresher refresher;
+  private final ReturnReleaser releaser;
   private final Set<ObjectName> queuedKeys = new HashSet<>();
   private Listener listener = (key, position) -> {};
 
@@ -55,7 +61,8 @@ public final class KeyMover {
       LinkTransport transport,
       GrantedKeys grantedKeys,
       Barriers barriers,
-      CopyRefresher refresher) {
+      CopyRefresher refresher,
+      ShardOptions options) {
     this.term = term;
     this.objectTable = objectTable;
     this.movedKeys = movedKeys;
@@ -64,6 +71,8 @@ public final class KeyMover {
     this.grantedKeys = grantedKeys;
     this.barriers = barriers;
     this.refresher = refresher;
+    releaser =
+        new ReturnReleaser(term, adoptedKeys.returns, transport, options.retainedReturnBytes());
   }
 
   public void setListener(Listener listener) {
@@ -119,10 +128,14 @@ public final class KeyMover {
 
   private boolean canMove(ObjectName key, int receiver) {
     return term.ownsKey(key)
-        && (term.isLocal(key) ? canMoveOut(key, receiver) : term.shardMap.getOwner(key) == receiver)
+        && (term.isLocal(key) ? canMoveOut(key, receiver) : canMoveBack(key, receiver))
         && term.context.isShardReachable(receiver)
         && !transport.isCongested(receiver)
         && !term.context.getResourcePressures().containsKey(receiver);
+  }
+
+  private boolean canMoveBack(ObjectName key, int home) {
+    return term.shardMap.getOwner(key) == home && releaser.canRetainReturn();
   }
 
   /** A TTL can gain a second with each move, so a key with one only returns home. */
@@ -138,6 +151,8 @@ public final class KeyMover {
     if (!canApply(source, command)) {
       return;
     }
+    List<ObjectName> unconfirmedKeys =
+        command instanceof LinkCommand.ReportKeys ? movedKeys.listUnconfirmedKeys() : List.of();
     term.appendCommand(new Command.Receive(source, EncodedCommand.encode(command)));
     if (command instanceof LinkCommand.Adopt adopt) {
       listener.onOwnerChanged(adopt.key(), adopt.position());
@@ -151,7 +166,19 @@ public final class KeyMover {
     } else if (command instanceof LinkCommand.Mirror mirror) {
       refresher.stopUnneededMirrors(mirror.write().name());
     } else if (command instanceof LinkCommand.ReportKeys) {
+      logRevertedKeys(unconfirmedKeys);
       refresher.repeatRefreshes();
+    }
+  }
+
+  private void logRevertedKeys(List<ObjectName> unconfirmedKeys) {
+    List<ObjectName> keys =
+        unconfirmedKeys.stream().filter(key -> !movedKeys.getKeys().contains(key)).toList();
+    if (!keys.isEmpty()) {
+      LOGGER.warn(
+          "shard {}: no pool has keys {} or their returns, so they continue from their copies",
+          term.shard,
+          keys);
     }
   }
 
@@ -192,12 +219,18 @@ public final class KeyMover {
     }
   }
 
+  public void handleReplicationCheck(int source, LinkMessage.ReplicationCheck message) {
+    releaser.handleMessage(source, message);
+  }
+
   public void handleTick() {
     for (ObjectName key : adoptedKeys.getKeys()) {
       if (objectTable.getRecordBytes(key) > MAX_ADOPTED_OBJECT_BYTES) {
         requestMove(key, term.shardMap.getOwner(key));
       }
     }
+
+    releaser.handleTick();
     for (ObjectName key : adoptedKeys.listLaggingKeys()) {
       if (!transport.isCongested(term.shardMap.getOwner(key))) {
         term.appendCommand(new Command.SendCopy(key, AdoptedKeys.NO_NONCE));
