@@ -356,7 +356,7 @@ final class RestartProofModel {
   private void stop(State state, int holders, boolean changesMarker, boolean writesToken) {
     Marker marker = state.getMarker();
     boolean listsShard =
-        marker.unawarePeers != 0 && rules.contains(Rule.STOP_DROPS_A_SHARD_WITH_UNAWARE_PEERS)
+        (marker.unawarePeers != 0 && rules.contains(Rule.STOP_DROPS_A_SHARD_WITH_UNAWARE_PEERS))
             ? state.isOpen
             : marker.listsShard;
     if (changesMarker) {
