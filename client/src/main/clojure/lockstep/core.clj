@@ -14,7 +14,7 @@
             [lockstep.core.printing])
   (:import (java.time Duration)
            (java.util.concurrent CompletableFuture CompletionException ExecutionException)
-           (lockstep.client ClientOptions FailFast ClientTransactions LockstepClient)
+           (lockstep.client ClientOptions FailFast ClientTransactions LockstepClient Snapshot)
            (lockstep.client.runtime OutcomeUnknownException)
            (lockstep.client.channel RemoteChannel)
            (lockstep.handle AtomHandle ChannelHandle LockstepException Procedure ReferenceHandle Store
@@ -24,8 +24,9 @@
 
 (ClientTransactions/install)
 
-;; Shipped functions may call everything below except `connect`, `scan`, `set-validators!`,
-;; `resolve-outcome` and the asynchronous forms, so the others refer only to classes of lockstep.handle.
+;; Shipped functions may call everything below except `connect`, `scan`, `set-validators!`, those of
+;; snapshots, `resolve-outcome` and the asynchronous forms, so the others refer only to classes of
+;; lockstep.handle.
 
 (defn- check-option-keys [options allowed-keys]
   (when-let [unknown-keys (when (seq options) (seq (remove (set allowed-keys) (keys options))))]
@@ -34,6 +35,12 @@
 
 (def ^:private fail-fast-modes
   {:never FailFast/NEVER :handlers FailFast/HANDLERS :always FailFast/ALWAYS})
+
+(defn- path? [value]
+  (or (string? value) (instance? java.io.File value) (instance? java.nio.file.Path value)))
+
+(defn- convert-path ^java.nio.file.Path [path]
+  (.toPath (java.io.File. (str path))))
 
 (defn connect
   "Returns a thread-safe, `Closeable` client. `servers` is a string of HOST:PORT addresses separated
@@ -54,15 +61,13 @@
                   "a string or a collection of HOST:PORT addresses" servers)
   (check-argument (or (nil? timeout-ms) (pos-int? timeout-ms))
                   "a positive integer for :timeout-ms" timeout-ms)
-  (check-argument (or (nil? tls) (string? tls) (instance? java.io.File tls)
-                      (instance? java.nio.file.Path tls))
-                  "the path of a credential file for :tls" tls)
+  (check-argument (or (nil? tls) (path? tls)) "the path of a credential file for :tls" tls)
   (LockstepClient/connect
    (if (string? servers) servers (string/join "," servers))
    (cond-> ClientOptions/DEFAULTS
      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
      fail-fast (.withFailFast (fail-fast-modes fail-fast))
-     tls (.withTls (.toPath (java.io.File. (str tls)))))))
+     tls (.withTls (convert-path tls)))))
 
 (defn- check-handle [handle]
   (check-argument (instance? ReferenceHandle handle) "a Lockstep atom or ref" handle))
@@ -136,16 +141,60 @@
   (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
   (check-argument (string? prefix) "a string as the prefix" prefix))
 
+(defn- check-snapshot-and-handle [snapshot handle]
+  (check-argument (instance? Snapshot snapshot) "a snapshot from ls/snapshot or ls/open-backup" snapshot)
+  (check-handle handle))
+
 (defn scan
   "Returns a reducible, seqable collection of `[handle value]` for the atoms and refs whose names
   start with `prefix`, in no particular order. Each use reads the cluster again, in bounded memory
   and across failovers. Not available inside `dosync`.
 
   An object that exists throughout a use appears exactly once, and any other at most once. Each value
-  was current at some time during the use; together they are no snapshot."
-  [^LockstepClient client prefix]
-  (check-client-and-prefix client prefix)
-  (eduction (map #(if (vector? %) % [(key %) (val %)])) (.scan client prefix)))
+  was current at some time during the use. For the values of one instant, pass a result of `snapshot`
+  or `open-backup` as `source`, instead of a client."
+  [source prefix]
+  (check-argument (or (instance? LockstepClient source) (instance? Snapshot source))
+                  "a client from ls/connect or a snapshot" source)
+  (check-argument (string? prefix) "a string as the prefix" prefix)
+  (eduction (map #(if (vector? %) % [(key %) (val %)]))
+            (if (instance? Snapshot source)
+              (.scan ^Snapshot source prefix)
+              (.scan ^LockstepClient source prefix))))
+
+(defn snapshot
+  "Returns all atoms and refs at one instant during this call, for `scan` and `get-value`. It has every
+  write that was acknowledged before the call, and no part of a transaction without the rest. It needs
+  every shard, and locks no key. The result is thread-safe and `Closeable`.
+
+  The servers keep the values that are overwritten while it is open. Once it is closed, expired or
+  dropped by a server, a read throws `:lockstep/snapshot-lost`.
+
+  Options:
+    :ttl-ms  the time after which it expires (default 300000, at most 3600000)"
+  ^Snapshot [client & {:keys [ttl-ms] :as options}]
+  (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
+  (check-option-keys options [:ttl-ms])
+  (.snapshot ^LockstepClient client (or (convert-ttl ttl-ms) Snapshot/DEFAULT_TTL)))
+
+(defn open-backup
+  "As `snapshot`, for the atoms and refs in a file from `lockstep backup`. The handles are the live ones
+  of `client`. It does not expire, and contacts no server. It needs the library
+  lockstep/lockstep-server on the class path."
+  ^Snapshot [client path]
+  (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
+  (check-argument (path? path) "the path of a backup file" path)
+  (.openBackup ^LockstepClient client (convert-path path)))
+
+(defn get-value
+  "Returns the value that the atom or ref `handle` has in `snapshot`. If it did not exist, returns
+  `not-found`, or without that throws `:lockstep/not-found`."
+  ([snapshot handle]
+   (check-snapshot-and-handle snapshot handle)
+   (.getValue ^Snapshot snapshot handle))
+  ([snapshot handle not-found]
+   (check-snapshot-and-handle snapshot handle)
+   (.getValueOrDefault ^Snapshot snapshot handle not-found)))
 
 (defn set-validators!
   "Calls `set-validator!` with `validator` on each object that a `scan` of `prefix` finds. An object

@@ -70,6 +70,14 @@
                                            (catch IllegalStateException _ :refused)))
     (check-equal "a balance" 100 @account)))
 
+(defn check-backup
+  "Throws unless the backup at `path` has the atoms and refs that `write-data!` left."
+  [client path]
+  (with-open [backup (ls/open-backup client path)]
+    (dotimes [index object-count]
+      (check-equal "an atom" (create-value index) (ls/get-value backup (ls/atom client (str "atom/" index)))))
+    (check-equal "the balances" (zipmap (get-accounts client) (repeat 100)) (into {} (ls/scan backup "account/")))))
+
 (defn check-tasks
   "Takes every task, and throws unless each arrives once."
   [client]

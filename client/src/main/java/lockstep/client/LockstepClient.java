@@ -6,13 +6,17 @@ import clojure.lang.LockingTransaction;
 import clojure.lang.RT;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -76,6 +80,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
   private final WatchRegistry watches;
   private final CallSequence.Table callSequences;
   private final FailFast failFast;
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   static {
@@ -165,12 +170,46 @@ public final class LockstepClient implements ClusterStore, Closeable {
    */
   public <T extends @Nullable Object> Iterable<Map.Entry<ReferenceHandle<T>, T>> scan(
       String prefix) {
-    return ScanIterator.createIterable(this, prefix, /* includesValues= */ true, this::decodeEntry);
+    return ScanIterator.createIterable(
+        new ScanIterator.LivePages(this), prefix, /* includesValues= */ true, this::decodeEntry);
+  }
+
+  /** As {@link #snapshot(Duration)}, with {@link Snapshot#DEFAULT_TTL}. */
+  public Snapshot snapshot() {
+    return snapshot(Snapshot.DEFAULT_TTL);
+  }
+
+  /**
+   * Returns all atoms and refs at one instant during this call. It needs every shard, and locks no
+   * key. The servers keep the overwritten values until it is closed, or for {@code ttl}, which is
+   * at most an hour.
+   */
+  public Snapshot snapshot(Duration ttl) {
+    LocalTransaction.checkClusterAccess("a snapshot");
+    return Snapshot.open(this, new ClusterCut(this, ttl), openSnapshots);
+  }
+
+  /**
+   * Returns the atoms and refs of a file from {@code lockstep backup}, with this client's handles.
+   * It contacts no server, and needs the library {@code lockstep-server} on the class path.
+   *
+   * @throws IOException if the file is missing, damaged or from a later release
+   */
+  public Snapshot openBackup(Path path) throws IOException {
+    SnapshotSource.BackupOpener opener =
+        ServiceLoader.load(SnapshotSource.BackupOpener.class, LockstepClient.class.getClassLoader())
+            .findFirst()
+            .or(() -> ServiceLoader.load(SnapshotSource.BackupOpener.class).findFirst())
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "reading a backup needs the library lockstep/lockstep-server; add it to"
+                            + " the dependencies, with the version of lockstep/lockstep-client"));
+    return Snapshot.open(this, opener.openBackup(path), openSnapshots);
   }
 
   @SuppressWarnings("unchecked")
-  private <T extends @Nullable Object> Map.Entry<ReferenceHandle<T>, T> decodeEntry(
-      ScanPage.Entry entry) {
+  <T extends @Nullable Object> Map.Entry<ReferenceHandle<T>, T> decodeEntry(ScanPage.Entry entry) {
     ReferenceHandle<T> handle = createHandle(entry.kind(), entry.name());
     try {
       return new AbstractMap.SimpleImmutableEntry<ReferenceHandle<T>, T>(
@@ -202,7 +241,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     return new ValidatorReplacer()
         .replaceAll(
             ScanIterator.createIterable(
-                this,
+                new ScanIterator.LivePages(this),
                 prefix,
                 /* includesValues= */ false,
                 entry -> createHandle(entry.kind(), entry.name())),
@@ -225,6 +264,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
       return;
     }
     try {
+      openSnapshots.forEach(snapshot -> snapshot.end("its client is closed"));
       consumers.close();
       channels.close();
       Waits.awaitUninterruptibly(runtime.getCore().close(), CLOSE_TIMEOUT_NANOS);

@@ -6,10 +6,10 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import lockstep.client.channel.HandlerContext;
 import lockstep.client.core.PageRequest;
 import lockstep.client.runtime.LocalTransaction;
-import lockstep.client.runtime.PendingResult;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
@@ -23,9 +23,39 @@ import org.jspecify.annotations.Nullable;
 final class ScanIterator<T> implements Iterator<T> {
   private static final int MAX_PENDING_PAGES = 4;
 
-  private record PendingPage(PageRequest request, PendingResult<ScanPage> result) {}
+  /** The live objects, or those of a snapshot. */
+  interface PageSource {
+    int getShardCount();
 
-  private final LockstepClient client;
+    /** Returns the number of shards, from 0, that can list the objects of other homes. */
+    default int getPoolCount() {
+      return 0;
+    }
+
+    /** Starts to read a page, for which the result waits. */
+    Supplier<ScanPage> requestPage(PageRequest request, String subject);
+
+    /** Throws if the scan must not continue. */
+    default void checkOpen(String subject) {}
+  }
+
+  /** The live objects of the cluster of {@code client}. */
+  record LivePages(LockstepClient client) implements PageSource {
+    @Override
+    public int getShardCount() {
+      return client.getRuntime().getCore().getShardCount();
+    }
+
+    @Override
+    public Supplier<ScanPage> requestPage(PageRequest request, String subject) {
+      boolean failsFast = client.shouldFailFast(HandlerContext.isHandlingHeldValue());
+      return client.getRuntime().readPage(request, failsFast, subject)::await;
+    }
+  }
+
+  private record PendingPage(PageRequest request, Supplier<ScanPage> result) {}
+
+  private final PageSource source;
   private final Function<ScanPage.Entry, T> decoder;
   private final String subject;
   private final ArrayDeque<PageRequest> unsentRequests = new ArrayDeque<>();
@@ -34,18 +64,21 @@ final class ScanIterator<T> implements Iterator<T> {
 
   /** A null {@code prefix} matches every name. */
   private ScanIterator(
-      LockstepClient client,
+      PageSource source,
       @Nullable ObjectName prefix,
       boolean includesValues,
       Function<ScanPage.Entry, T> decoder) {
-    this.client = client;
+    this.source = source;
     this.decoder = decoder;
     subject = "a scan of \"" + Objects.toString(prefix, "") + '"';
     LocalTransaction.checkClusterAccess(subject);
     byte[] prefixBytes = prefix == null ? new byte[0] : prefix.getBytes();
-    ShardMap shardMap = new ShardMap(client.getRuntime().getCore().getShardCount());
+    ShardMap shardMap = new ShardMap(source.getShardCount());
     for (int shard = 0; shard < shardMap.shardCount(); shard++) {
-      if (prefix == null || !prefix.hasTag() || shardMap.getOwner(prefix) == shard) {
+      if (prefix == null
+          || !prefix.hasTag()
+          || shardMap.getOwner(prefix) == shard
+          || shard < source.getPoolCount()) {
         unsentRequests.add(new PageRequest(shard, prefixBytes, includesValues, ScanCursor.START));
       }
     }
@@ -53,20 +86,21 @@ final class ScanIterator<T> implements Iterator<T> {
 
   /** Checks {@code prefix}, and returns an iterable that scans again on each use. */
   static <T> Iterable<T> createIterable(
-      LockstepClient client,
+      PageSource source,
       String prefix,
       boolean includesValues,
       Function<ScanPage.Entry, T> decoder) {
     ObjectName name = prefix.isEmpty() ? null : ObjectName.of(prefix);
-    return () -> new ScanIterator<>(client, name, includesValues, decoder);
+    return () -> new ScanIterator<>(source, name, includesValues, decoder);
   }
 
   @Override
   public boolean hasNext() {
+    source.checkOpen(subject);
     sendRequests();
     while (!entries.hasNext() && !pendingPages.isEmpty()) {
       // A page that has failed stays first, so a caller that continues cannot skip its objects.
-      ScanPage page = pendingPages.getFirst().result().await();
+      ScanPage page = pendingPages.getFirst().result().get();
       PageRequest request = pendingPages.removeFirst().request();
       if (!page.isLast()) {
         unsentRequests.addFirst(request.withCursor(page.end()));
@@ -88,9 +122,7 @@ final class ScanIterator<T> implements Iterator<T> {
   private void sendRequests() {
     while (pendingPages.size() < MAX_PENDING_PAGES && !unsentRequests.isEmpty()) {
       PageRequest request = unsentRequests.removeFirst();
-      boolean failsFast = client.shouldFailFast(HandlerContext.isHandlingHeldValue());
-      pendingPages.add(
-          new PendingPage(request, client.getRuntime().readPage(request, failsFast, subject)));
+      pendingPages.add(new PendingPage(request, source.requestPage(request, subject)));
     }
   }
 }

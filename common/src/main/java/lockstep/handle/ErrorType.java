@@ -19,6 +19,9 @@ public enum ErrorType {
   /** The client does not hold the delivery: it was acknowledged or given to another taker. */
   DELIVERY_REVOKED("delivery-revoked", "conflict"),
 
+  /** A snapshot is closed or expired, or the servers have dropped it. A new one can be taken. */
+  SNAPSHOT_LOST("snapshot-lost", "interrupted"),
+
   /** A watch may have missed commits. Only the uncaught exception handler receives this. */
   LAGGED("lagged", "conflict"),
   WATCH_SKIPPED("watch-skipped", "busy");

@@ -135,9 +135,20 @@ public sealed interface ClientMessage {
 
   /** Changes nothing and needs no session, so a client repeats it on each new leader. */
   sealed interface Query extends ShardMessage, Timed {
+    /** The {@link #cutId} of a query of the live state. */
+    long NO_CUT = 0;
+
     long readId();
 
     CommitReceipt receipt();
+
+    /**
+     * Returns the cut of the snapshot to read. A shard that lacks it answers {@link
+     * ServerMessage.SnapshotLost}.
+     */
+    default long cutId() {
+      return NO_CUT;
+    }
 
     @Override
     default Query asQuery() {
@@ -157,8 +168,20 @@ public sealed interface ClientMessage {
       long sentMillis,
       long remainingMillis,
       boolean failsFast,
-      ObjectName name)
+      ObjectName name,
+      long cutId)
       implements Query {
+    public Read(
+        int shard,
+        long readId,
+        CommitReceipt receipt,
+        long sentMillis,
+        long remainingMillis,
+        boolean failsFast,
+        ObjectName name) {
+      this(shard, readId, receipt, sentMillis, remainingMillis, failsFast, name, NO_CUT);
+    }
+
     public Read(int shard, long readId, CommitReceipt receipt, ObjectName name) {
       this(shard, readId, receipt, 0, NO_DEADLINE, false, name);
     }
@@ -179,7 +202,8 @@ public sealed interface ClientMessage {
       boolean failsFast,
       byte[] prefix,
       ScanCursor cursor,
-      boolean includesValues)
+      boolean includesValues,
+      long cutId)
       implements Query {
     public Scan {
       if (prefix.length > Limits.MAX_NAME_BYTES) {
@@ -188,6 +212,56 @@ public sealed interface ClientMessage {
       }
     }
   }
+
+  /**
+   * Asks for a cut of all shards that is later than this message. Answered with {@link
+   * ServerMessage.SnapshotOpened}, or refused like a read.
+   *
+   * @param holderId random; each shard keeps the cut until {@link CloseSnapshot} has that id, or
+   *     {@code ttlMillis} have passed
+   */
+  @Tag(240)
+  record OpenSnapshot(
+      long readId,
+      CommitReceipt receipt,
+      long sentMillis,
+      long remainingMillis,
+      boolean failsFast,
+      long holderId,
+      long ttlMillis)
+      implements Query {
+    /** The shard whose leader drives the cuts. */
+    public static final int SHARD = 0;
+
+    public OpenSnapshot {
+      checkTtl(ttlMillis);
+    }
+
+    public static void checkTtl(long ttlMillis) {
+      if (ttlMillis < 1 || ttlMillis > Limits.MAX_SNAPSHOT_TTL_MILLIS) {
+        throw new IllegalArgumentException(
+            "the TTL of a snapshot is from 1 to %d ms, not %d"
+                .formatted(Limits.MAX_SNAPSHOT_TTL_MILLIS, ttlMillis));
+      }
+    }
+
+    @Override
+    public int shard() {
+      return SHARD;
+    }
+  }
+
+  /** Frees a shard's part of a snapshot. Answered with an empty {@link ServerMessage.ReadReply}. */
+  @Tag(241)
+  record CloseSnapshot(
+      int shard,
+      long readId,
+      CommitReceipt receipt,
+      long sentMillis,
+      long remainingMillis,
+      boolean failsFast,
+      long holderId)
+      implements Query {}
 
   /** Lets the shard drop the watch events up to {@code positions}. Not answered. */
   @Tag(40)

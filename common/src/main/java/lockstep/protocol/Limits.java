@@ -53,6 +53,14 @@ public final class Limits {
   /** Elements of any list in a {@link ClientMessage}. */
   public static final int MAX_CLIENT_LIST_LENGTH = 2 * MAX_WATCHES;
 
+  /** The shards below this number can be pools, to which busy keys move. */
+  public static final int MAX_POOL_COUNT = 8;
+
+  /** The instants of which snapshots can be open. Concurrent callers share one. */
+  public static final int MAX_CUT_COUNT = 256;
+
+  public static final long MAX_SNAPSHOT_TTL_MILLIS = 3_600_000;
+
   private Limits() {}
 
   /** Throws if two limits contradict each other. A server calls it at its start. */

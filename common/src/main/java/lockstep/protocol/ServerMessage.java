@@ -121,6 +121,19 @@ public sealed interface ServerMessage {
   record ScanReply(int shard, long readId, CommitReceipt receipt, ScanPage page)
       implements ServerMessage {}
 
+  /** Answers {@link ClientMessage.OpenSnapshot}. Every shard has its part of the cut. */
+  @Tag(240)
+  record SnapshotOpened(int shard, long readId, CommitReceipt receipt, long cutId)
+      implements ServerMessage {}
+
+  /** Answers the read of a key that {@code pool} has in the cut. That shard's scans list it. */
+  @Tag(241)
+  record SnapshotKeyMoved(int shard, long readId, int pool) implements ServerMessage {}
+
+  /** Answers a read or a scan of a cut that the shard no longer has. */
+  @Tag(242)
+  record SnapshotLost(int shard, long readId) implements ServerMessage {}
+
   /** Covers the deliveries and watch events that follow, unless an earlier reply did. */
   @Tag(120)
   record Committed(int shard, CommitReceipt receipt) implements ServerMessage {}

@@ -28,11 +28,16 @@ import org.jspecify.annotations.Nullable;
  * only a leader reads it.
  */
 final class StateComparator {
-  /** The fields that are no replicated state: memory layout, counters of order, and bounds. */
+  /**
+   * The fields that are no replicated state: memory layout, counters of order, bounds, and the
+   * content of cuts, which a restart loses.
+   */
   private static final Set<String> TRANSIENT_FIELDS =
       Set.of(
           "BlockedValue.index",
           "Channel.lastParkedNumber",
+          "CutTable.contents",
+          "CutTable.incompleteContents",
           "DelaySchedule.lastDueMillis",
           "Entry.next",
           "LinkTable.buffer",
@@ -46,6 +51,7 @@ final class StateComparator {
           "RecordTable.captures",
           "RecordTable.hashes",
           "RecordTable.records",
+          "RecordTable.sharing",
           "TopicTable.sealedBlocks",
           "TopicTable.unstampedPartitions");
 

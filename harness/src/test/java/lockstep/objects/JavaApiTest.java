@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
+import lockstep.client.Snapshot;
 import lockstep.client.ValidatorReplacement;
 import lockstep.handle.AtomHandle;
 import lockstep.handle.ErrorType;
@@ -113,6 +114,20 @@ class JavaApiTest {
     large.setTtlAsync(Duration.ofMillis(1)).join();
     while (scan.iterator().hasNext()) {
       Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void snapshotKeepsTheValuesOfOneInstant() {
+    AtomHandle<Long> counter = client.atom("snapshot/counter");
+    AtomHandle<Long> later = client.atom("snapshot/later");
+    counter.create(1L);
+    try (Snapshot snapshot = client.snapshot(Duration.ofMinutes(1))) {
+      counter.updateVoid(value -> value + 1);
+      later.create(1L);
+      assertThat(snapshot.getValue(counter)).isEqualTo(1L);
+      assertThat(snapshot.getValueOrDefault(later, 0L)).isEqualTo(0L);
+      assertThat(snapshot.<Long>scan("snapshot/")).containsExactly(Map.entry(counter, 1L));
     }
   }
 

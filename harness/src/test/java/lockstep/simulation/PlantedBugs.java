@@ -395,6 +395,26 @@ final class PlantedBugs {
             "|| backupPause != null",
             ""),
         new PlantedBug(
+            "a cut does not pause the leaders",
+            "replica.leader.Leadership",
+            "|| cutTimer.isScheduled()",
+            ""),
+        new PlantedBug(
+            "a cut lacks the decisions in flight",
+            "shard.cut.CutContent",
+            "objects.setObject(write.name(), objectTable.findObject(write.name()));",
+            ""),
+        new PlantedBug(
+            "a cut keeps the home's copy of a moved key",
+            "shard.cut.CutContent",
+            "objects.setObject(key, null);",
+            ""),
+        new PlantedBug(
+            "a write overwrites a record of a cut",
+            "shard.object.RecordTable",
+            "|| (sharing != null && sharing.isShared(slot))",
+            ""),
+        new PlantedBug(
             "a backup does not wait for the commit",
             "replica.leader.Leadership",
             "outputs.addCompletion(confirmation);",

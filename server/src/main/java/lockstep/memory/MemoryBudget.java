@@ -32,6 +32,8 @@ public final class MemoryBudget {
     SOCKET_BUFFERS(10),
     /** Watch events that wait for a slow client. */
     WATCH_EVENTS(4),
+    /** What the open snapshots of clients keep of the shards that the server leads. */
+    SNAPSHOTS(4),
     /** Loaded bundles with their decoded constants. */
     CODE(8),
     /** The same for the bundles of the comparators in stored values. */

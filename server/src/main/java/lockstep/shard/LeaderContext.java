@@ -61,6 +61,12 @@ public interface LeaderContext {
    */
   void sendToShardImmediately(int shard, LinkMessage message);
 
+  /**
+   * Holds all later inputs until the {@link CutMessage.Resume} with {@code pauseId}, which precedes
+   * them. After {@code timeoutNanos} the context passes one without a capture.
+   */
+  void pauseInputs(long pauseId, long timeoutNanos);
+
   /** Returns false once {@code shard} has had no reachable leader for longer than an election. */
   boolean isShardReachable(int shard);
 

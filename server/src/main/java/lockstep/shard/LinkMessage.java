@@ -217,6 +217,10 @@ public sealed interface LinkMessage {
   @Tag(20)
   record Restart(int epoch) implements LinkMessage {}
 
+  /** A step of a cut. */
+  @Tag(240)
+  record Cut(CutMessage message) implements LinkMessage {}
+
   /** Asks for a {@link Pong} after the answers to all earlier messages of the sender. */
   @Tag(121)
   record Ping(long term, long sentNanos) implements LinkMessage {}

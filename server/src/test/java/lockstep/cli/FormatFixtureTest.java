@@ -142,6 +142,16 @@ class FormatFixtureTest {
 
   @ParameterizedTest
   @MethodSource("listFormatVersions")
+  void clientReadsBackup(int formatVersion) throws IOException {
+    extractFixture(formatVersion);
+    try (TestCluster cluster = TestCluster.start();
+        SampleClient client = new SampleClient(cluster)) {
+      client.call("check-backup", directory.resolve(FormatFixture.BACKUP_NAME));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFormatVersions")
   void adoptRefusesDamagedCopy(int formatVersion) throws IOException {
     extractFixture(formatVersion);
     Path node = directory.resolve("node-0");

@@ -3,6 +3,7 @@ package lockstep.cli;
 import clojure.java.api.Clojure;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import lockstep.local.LocalCluster;
 
 /** A client that calls the functions of the namespace {@code lockstep.sample-data}. */
@@ -29,6 +30,10 @@ final class SampleClient implements Closeable {
   }
 
   Object call(String function, long argument) {
+    return Clojure.var(NAMESPACE, function).invoke(client, argument);
+  }
+
+  Object call(String function, Path argument) {
     return Clojure.var(NAMESPACE, function).invoke(client, argument);
   }
 

@@ -113,7 +113,8 @@ class KeyMoveTest {
             false,
             "key".getBytes(UTF_8),
             ScanCursor.START,
-            true));
+            true,
+            ClientMessage.Query.NO_CUT));
     fixture.settle();
   }
 

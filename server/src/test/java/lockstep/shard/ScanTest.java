@@ -52,7 +52,17 @@ class ScanTest {
   private void requestPage(ScanCursor cursor) {
     client.messages.clear();
     client.sendMessage(
-        new ClientMessage.Scan(SHARD, 1, CommitReceipt.NONE, 0, 0, false, PREFIX, cursor, true));
+        new ClientMessage.Scan(
+            SHARD,
+            1,
+            CommitReceipt.NONE,
+            0,
+            0,
+            false,
+            PREFIX,
+            cursor,
+            true,
+            ClientMessage.Query.NO_CUT));
     fixture.settle();
   }
 

@@ -115,7 +115,7 @@ final class ShardFixture {
   void deliverMessage(Envelope envelope) {
     TestShard target = shards.get(envelope.target());
     if (!target.isDown) {
-      target.leader.handleLinkMessage(envelope.source(), envelope.message());
+      target.handleLinkMessage(envelope.source(), envelope.message());
     }
   }
 
@@ -152,7 +152,7 @@ final class ShardFixture {
       clients.stream().filter(client -> client.isDetached).forEach(TestClient::reconnect);
     }
     nowNanos += tickInterval.toNanos();
-    shards.stream().filter(shard -> !shard.isDown).forEach(shard -> shard.leader.handleTick());
+    shards.stream().filter(shard -> !shard.isDown).forEach(TestShard::handleTick);
   }
 
   void advanceTime(Duration duration) {

@@ -156,7 +156,7 @@ final class TestClient {
     if (isFillingPacket) {
       packet.add(message);
     } else if (!target.isDown) {
-      target.leader.handleClientMessage(connection, message);
+      target.runInput(() -> target.leader.handleClientMessage(connection, message));
     }
   }
 

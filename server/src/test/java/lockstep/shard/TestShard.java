@@ -54,6 +54,13 @@ final class TestShard implements LeaderContext {
   /** The test runs these. */
   final ArrayDeque<Runnable> slowCalls = new ArrayDeque<>();
 
+  private final ArrayDeque<Runnable> pausedInputs = new ArrayDeque<>();
+
+  /** Ends the pause of a cut at {@link #pauseDeadlineNanos}; null without a pause. */
+  private CutMessage.Resume pauseTimeout;
+
+  private long pauseDeadlineNanos;
+
   TestShard(ShardFixture fixture, int index) {
     this.fixture = fixture;
     this.index = index;
@@ -70,6 +77,8 @@ final class TestShard implements LeaderContext {
     }
     heldOutputs.clear();
     tasks.clear();
+    pausedInputs.clear();
+    pauseTimeout = null;
     term++;
     leaderState = follower;
     follower = restoreCopy(leaderState);
@@ -93,6 +102,43 @@ final class TestShard implements LeaderContext {
     follower = restoreCopy(state);
   }
 
+  /** Runs {@code input} unless a cut has paused the leader, and otherwise after the pause. */
+  void runInput(Runnable input) {
+    if (pauseTimeout == null) {
+      input.run();
+    } else {
+      pausedInputs.add(input);
+    }
+  }
+
+  void handleLinkMessage(int source, LinkMessage message) {
+    if (pauseTimeout != null
+        && message instanceof LinkMessage.Cut cut
+        && cut.message() instanceof CutMessage.Resume resume
+        && resume.pauseId() == pauseTimeout.pauseId()) {
+      pauseTimeout = null;
+      leader.handleLinkMessage(source, message);
+      while (pauseTimeout == null && !pausedInputs.isEmpty()) {
+        pausedInputs.remove().run();
+      }
+    } else {
+      runInput(() -> leader.handleLinkMessage(source, message));
+    }
+  }
+
+  void handleTick() {
+    if (pauseTimeout != null && fixture.nowNanos >= pauseDeadlineNanos) {
+      handleLinkMessage(0, new LinkMessage.Cut(pauseTimeout));
+    }
+    runInput(leader::handleTick);
+  }
+
+  @Override
+  public void pauseInputs(long pauseId, long timeoutNanos) {
+    pauseTimeout = new CutMessage.Resume(pauseId, null);
+    pauseDeadlineNanos = fixture.nowNanos + timeoutNanos;
+  }
+
   /** Commits the open entry without releasing the outputs. */
   void replicate() {
     if (leader.getEntryBytes() > 0) {
@@ -109,7 +155,7 @@ final class TestShard implements LeaderContext {
       return false;
     }
     for (int count = tasks.size(); count > 0; count--) {
-      tasks.removeFirst().run();
+      runInput(tasks.removeFirst());
     }
     replicate();
     List<Runnable> outputs = List.copyOf(heldOutputs);

@@ -17,6 +17,7 @@ import lockstep.client.session.CommandQueue;
 import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
@@ -179,7 +180,27 @@ public final class ClientCore {
 
   /** Reads an atom or a ref, linearizably. */
   public void read(ObjectName name, long timeoutNanos, ReadHandler handler) {
-    commands.addBounded(new Read(commands, name, timeoutNanos, handler), name, 0);
+    read(name, ClientMessage.Query.NO_CUT, timeoutNanos, handler);
+  }
+
+  /** Reads an atom or a ref in the snapshot of {@code cutId}. */
+  public void read(ObjectName name, long cutId, long timeoutNanos, ReadHandler handler) {
+    commands.addBounded(new Read(commands, name, cutId, timeoutNanos, handler), name, 0);
+  }
+
+  /** Opens a snapshot for the random {@code holderId}. Close it also if this fails. */
+  public void openSnapshot(long holderId, long ttlMillis, long timeoutNanos, CutHandler handler) {
+    commands.addBounded(
+        new SnapshotOpening(commands, holderId, ttlMillis, timeoutNanos, handler),
+        UNNAMED_HOLDER,
+        0);
+  }
+
+  public void closeSnapshot(long holderId, long timeoutNanos) {
+    for (int shard = 0; shard < getShardCount(); shard++) {
+      commands.addBounded(
+          new SnapshotClosing(commands, shard, holderId, timeoutNanos), UNNAMED_HOLDER, 0);
+    }
   }
 
   /** Reads one page of a scan. Its shard must be below {@link #getShardCount}. */

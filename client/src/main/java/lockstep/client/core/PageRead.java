@@ -20,6 +20,9 @@ final class PageRead extends Query {
 
   @Override
   List<ObjectName> listKeys(Router router) {
+    if (request.cutId() != ClientMessage.Query.NO_CUT) {
+      return List.of();
+    }
     return router.unfinishedCalls.listKeys(
         name -> name.hasPrefix(request.prefix()) && router.getShard(name).index == request.shard());
   }
@@ -40,7 +43,8 @@ final class PageRead extends Query {
         failsFast,
         request.prefix(),
         request.cursor(),
-        request.includesValues());
+        request.includesValues(),
+        request.cutId());
   }
 
   @Override

@@ -49,7 +49,10 @@ abstract class Query extends RoutedCommand {
   }
 
   final void submitToShard(Router router) {
-    ShardClient shard = selectShard(router);
+    submitTo(selectShard(router));
+  }
+
+  final void submitTo(ShardClient shard) {
     if (!failsFast || !shard.tryRefuse(this)) {
       shard.submitRead(this);
     }

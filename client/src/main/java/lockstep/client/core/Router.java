@@ -192,7 +192,9 @@ final class Router implements ConnectionPool.Listener {
       if (!shard.hasOutage() || isClosing) {
         continue;
       }
-      shard.removeReads(read -> !shard.equals(getShard(read.name))).forEach(this::redirectRead);
+      shard
+          .removeReads(read -> read.isLive() && !shard.equals(getShard(read.name)))
+          .forEach(this::redirectRead);
       ShardSession session = shard.findSession();
       if (session != null) {
         for (CallRequest request : session.listUnsentCalls()) {
@@ -266,6 +268,18 @@ final class Router implements ConnectionPool.Listener {
       if (getCheckedShard(moved.shard()).removeRead(moved.readId()) instanceof Read read) {
         redirectRead(read);
       }
+    } else if (message instanceof ServerMessage.SnapshotOpened reply) {
+      getCheckedShard(reply.shard()).completeRead(reply.readId(), reply.receipt(), reply);
+      progressListener.run();
+    } else if (message instanceof ServerMessage.SnapshotKeyMoved moved) {
+      ShardClient keyPool = getCheckedShard(moved.pool());
+      if (getCheckedShard(moved.shard()).removeRead(moved.readId()) instanceof Read read) {
+        read.submitTo(keyPool);
+      }
+    } else if (message instanceof ServerMessage.SnapshotLost lost) {
+      getCheckedShard(lost.shard())
+          .failRead(lost.readId(), RequestFailure.createSnapshotLost(lost.shard()));
+      progressListener.run();
     } else if (message instanceof ServerMessage.NotLeader refusal) {
       getCheckedShard(refusal.shard()).handleRefusal(source);
     } else if (message instanceof ServerMessage.ClusterView view) {

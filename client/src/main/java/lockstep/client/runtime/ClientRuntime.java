@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.CutHandler;
 import lockstep.client.core.PageHandler;
 import lockstep.client.core.PageRequest;
 import lockstep.client.core.ReadHandler;
@@ -16,7 +17,9 @@ import lockstep.client.session.ResultHandler;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ScanPage;
@@ -142,9 +145,25 @@ public final class ClientRuntime {
   /** Reads an atom or a ref. {@code decoder} runs off the event loop, with null if it is absent. */
   public <T extends @Nullable Object> PendingResult<T> read(
       Handle target, boolean failsFast, Function<@Nullable StoredObject, T> decoder) {
-    PendingResult<T> pending = createPendingQuery(() -> "a read of " + target);
-    core.read(
+    return read(
         target.getName(),
+        ClientMessage.Query.NO_CUT,
+        () -> "a read of " + target,
+        failsFast,
+        decoder);
+  }
+
+  /** As the other {@code read}, in the snapshot of {@code cutId}. */
+  public <T extends @Nullable Object> PendingResult<T> read(
+      ObjectName name,
+      long cutId,
+      Supplier<String> subject,
+      boolean failsFast,
+      Function<@Nullable StoredObject, T> decoder) {
+    PendingResult<T> pending = createPendingQuery(subject);
+    core.read(
+        name,
+        cutId,
         timeoutNanos,
         new ReadHandler() {
           @Override
@@ -159,7 +178,34 @@ public final class ClientRuntime {
 
           @Override
           public void handleFailure(RequestFailure failure) {
-            failQuery(pending, failure, "a read of " + target);
+            failQuery(pending, failure, subject.get());
+          }
+        });
+    return pending;
+  }
+
+  /** Returns the id of the cut; see {@link ClientCore#openSnapshot}. */
+  public PendingResult<Long> openSnapshot(long holderId, long ttlMillis, boolean failsFast) {
+    String subject = "a snapshot, which needs a prompt answer from every shard,";
+    PendingResult<Long> pending = createPendingQuery(() -> subject);
+    core.openSnapshot(
+        holderId,
+        ttlMillis,
+        timeoutNanos,
+        new CutHandler() {
+          @Override
+          public boolean failsFast() {
+            return failsFast;
+          }
+
+          @Override
+          public void handleCut(long cutId) {
+            pending.complete(() -> cutId);
+          }
+
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            failQuery(pending, failure, subject);
           }
         });
     return pending;
@@ -251,6 +297,8 @@ public final class ClientRuntime {
       return new ShardUnreachableException(message);
     } else if (failure.kind() == RequestFailure.Kind.LAGGED) {
       return new LaggedException(subject, failure.missedCount());
+    } else if (failure.kind() == RequestFailure.Kind.SNAPSHOT_LOST) {
+      return new LockstepException(ErrorType.SNAPSHOT_LOST, message);
     }
     ErrorType type =
         failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED

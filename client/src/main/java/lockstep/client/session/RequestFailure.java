@@ -30,6 +30,8 @@ public record RequestFailure(
     CLIENT_REFUSED,
     /** A take found that its subscription has missed values. */
     LAGGED,
+    /** A shard no longer has the cut that a read names. */
+    SNAPSHOT_LOST,
     OUTCOME_UNKNOWN
   }
 
@@ -39,6 +41,15 @@ public record RequestFailure(
 
   public static RequestFailure createLagged(long missedCount) {
     return new RequestFailure(Kind.LAGGED, "the subscription has missed values", null, missedCount);
+  }
+
+  public static RequestFailure createSnapshotLost(int shard) {
+    String message =
+        "shard "
+            + shard
+            + " no longer has the snapshot: it has expired, its server needed the memory, or the"
+            + " shard's leader has restarted or is a new replica; take a new snapshot";
+    return new RequestFailure(Kind.SNAPSHOT_LOST, message, null);
   }
 
   public static RequestFailure createUnavailable(String message) {

@@ -91,6 +91,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public void pauseInputs(long pauseId, long timeoutNanos) {
+    delegate.pauseInputs(pauseId, timeoutNanos);
+  }
+
+  @Override
   public boolean isShardReachable(int shard) {
     return delegate.isShardReachable(shard);
   }

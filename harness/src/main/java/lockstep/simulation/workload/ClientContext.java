@@ -93,6 +93,7 @@ final class ClientContext {
     if (timeout == ClientCore.NO_TIMEOUT
         && !isClosing
         && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE
+        && failure.kind() != RequestFailure.Kind.SNAPSHOT_LOST
         && !(failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN
             && history.allowsUnknownOutcomes)) {
       scheduler.trace("client", clientId, failure);

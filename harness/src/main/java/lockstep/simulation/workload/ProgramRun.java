@@ -71,13 +71,20 @@ final class ProgramRun {
     if (object == null) {
       return new Version(key.id(), 0, 0);
     }
-    Value value = Value.CODEC.decode(object.value());
-    if (value.version().key() != key.id()
-        || value.hasValidator() != (object.validator() != null)
-        || value.paddingHash() != Arrays.hashCode(value.padding())) {
+    Value value = decodeValue(key, object.value());
+    if (value.hasValidator() != (object.validator() != null)) {
       throw new ViolationException("stored object", key + " holds " + value + " in " + object);
     }
     return value.version();
+  }
+
+  static Value decodeValue(Key key, byte[] bytes) {
+    Value value = Value.CODEC.decode(bytes);
+    if (value.version().key() != key.id()
+        || value.paddingHash() != Arrays.hashCode(value.padding())) {
+      throw new ViolationException("stored object", key + " holds " + value);
+    }
+    return value;
   }
 
   Evaluation runProgram() {

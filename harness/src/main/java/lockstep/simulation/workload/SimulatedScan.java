@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import lockstep.client.core.PageHandler;
 import lockstep.client.core.PageRequest;
 import lockstep.client.session.RequestFailure;
+import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
 
@@ -21,19 +22,24 @@ final class SimulatedScan implements PageHandler {
   private PageRequest request;
 
   private SimulatedScan(
-      ClientContext context, String prefix, Consumer<List<ScanPage.Entry>> onComplete) {
+      ClientContext context, String prefix, long cutId, Consumer<List<ScanPage.Entry>> onComplete) {
     this.context = context;
     this.onComplete = onComplete;
     id = context.history.takeId();
     timeout = context.drawTimeout();
-    request = new PageRequest(0, prefix.getBytes(UTF_8), true, ScanCursor.START);
+    request = new PageRequest(0, prefix.getBytes(UTF_8), true, ScanCursor.START, cutId);
   }
 
   /** Does nothing before the client's first connection. */
   static void start(
       ClientContext context, String prefix, Consumer<List<ScanPage.Entry>> onComplete) {
+    start(context, prefix, ClientMessage.Query.NO_CUT, onComplete);
+  }
+
+  static void start(
+      ClientContext context, String prefix, long cutId, Consumer<List<ScanPage.Entry>> onComplete) {
     if (context.core.getShardCount() > 0) {
-      SimulatedScan scan = new SimulatedScan(context, prefix, onComplete);
+      SimulatedScan scan = new SimulatedScan(context, prefix, cutId, onComplete);
       scan.readPage(scan.request);
     }
   }
@@ -50,7 +56,9 @@ final class SimulatedScan implements PageHandler {
     if (!page.isLast()) {
       readPage(request.withCursor(page.end()));
     } else if (request.shard() + 1 < context.core.getShardCount()) {
-      readPage(new PageRequest(request.shard() + 1, request.prefix(), true, ScanCursor.START));
+      readPage(
+          new PageRequest(
+              request.shard() + 1, request.prefix(), true, ScanCursor.START, request.cutId()));
     } else {
       context.finishOperation(id);
       onComplete.accept(entries);

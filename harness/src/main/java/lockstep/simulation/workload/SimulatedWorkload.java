@@ -124,6 +124,7 @@ public final class SimulatedWorkload {
     if (scheduler.drawBoolean(0.3)) {
       backups = new BackupClient(scheduler, network, serverAddresses, profile, history, topics);
       backups.startBackup();
+      clients.forEach(client -> SimulatedSnapshot.scheduleSnapshots(client.context));
     }
   }
 
@@ -188,6 +189,9 @@ public final class SimulatedWorkload {
     stopBackups();
     SimulatedClient drainer = createClient();
     clients.forEach(client -> client.context.isFinishing = true);
+    if (backups != null) {
+      SimulatedSnapshot.start(drainer.context);
+    }
     for (WorkloadProfile.Channel channel : profile.channels) {
       for (int count = 0; count < DRAIN_TAKES_PER_CHANNEL; count++) {
         drainer.channels.drainChannel(channel);

@@ -29,6 +29,7 @@ import lockstep.replica.state.ReplicaState;
 import lockstep.replica.topic.LeaderTopicContext;
 import lockstep.resource.WriteAdmission;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.CutMessage;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
@@ -75,6 +76,11 @@ public final class Leadership implements LeaderContext {
   /** The result of the backup that holds all inputs until it has paused the other leaders too. */
   private @Nullable CompletableFuture<StateMachine.Snapshot> backupPause;
 
+  /** Scheduled while a cut holds all inputs, for the pause {@link #cutPauseId}. */
+  private final TimerQueue.Timer cutTimer;
+
+  private long cutPauseId;
+
   private @Nullable Route route;
 
   private boolean isStopped;
@@ -104,6 +110,8 @@ public final class Leadership implements LeaderContext {
             .getTimers()
             .createTimer(
                 () -> failPause("shard " + shard + " resumed before all shards had paused"));
+    cutTimer =
+        context.getTimers().createTimer(() -> endCutPause(new CutMessage.Resume(cutPauseId, null)));
     context.getBatch().getActivity().countTerm(raft.isHandOver());
     state.applyThrough(getLastIndex(), Long.MAX_VALUE);
     shardLeader = Objects.requireNonNull(state.acquireMachine()).startLeading(this);
@@ -186,9 +194,29 @@ public final class Leadership implements LeaderContext {
     if (!mustWait()) {
       shardLeader.handleLinkMessage(sourceShard, message);
       finishInput();
+    } else if (cutTimer.isScheduled()
+        && message instanceof LinkMessage.Cut cut
+        && cut.message() instanceof CutMessage.Resume resume
+        && resume.pauseId() == cutPauseId) {
+      endCutPause(resume);
+      resumeInputs();
     } else if (nanoTime() - lastInputNanos < MAX_LINK_WAIT_NANOS) {
       waitingInputs.add(() -> shardLeader.handleLinkMessage(sourceShard, message));
     }
+  }
+
+  @Override
+  public void pauseInputs(long pauseId, long timeoutNanos) {
+    cutPauseId = pauseId;
+    cutTimer.schedule(timeoutNanos);
+  }
+
+  private void endCutPause(CutMessage.Resume resume) {
+    cutTimer.cancel();
+    waitingInputs.addFirst(
+        () ->
+            shardLeader.handleLinkMessage(
+                ClientMessage.OpenSnapshot.SHARD, new LinkMessage.Cut(resume)));
   }
 
   /** Announces this leader again if {@code known} is a resignation that another server made. */
@@ -308,6 +336,10 @@ public final class Leadership implements LeaderContext {
         getLastIndex());
     announceRoute();
     outputs.release(raft.getCommitIndex(), leader.getConfirmedReadRound());
+    resumeInputs();
+  }
+
+  private void resumeInputs() {
     while (!waitingInputs.isEmpty() && !isBlocked()) {
       waitingInputs.remove().run();
       finishInput();
@@ -362,6 +394,7 @@ public final class Leadership implements LeaderContext {
     waitingInputs.clear();
     outputs.discard();
     failPause(describeLeaderChange());
+    cutTimer.cancel();
     if (route != null) {
       context.getServices().routePublisher().accept(route.withoutLeader());
     }
@@ -520,6 +553,7 @@ public final class Leadership implements LeaderContext {
     return leader.isTransferring()
         || missingEntry != null
         || backupPause != null
+        || cutTimer.isScheduled()
         || outputs.getHeldBytes() > QueueLimits.MAX_HELD_BYTES
         || context.getBatch().isLogBackedUp()
         || context.getServices().admission().admitInputs(shard) == WriteAdmission.Decision.PAUSE;

@@ -19,6 +19,8 @@ import lockstep.shard.leader.channel.ChannelChanges;
 import lockstep.shard.leader.channel.ChannelOperations;
 import lockstep.shard.leader.channel.DelayTimer;
 import lockstep.shard.leader.channel.ProbeResponder;
+import lockstep.shard.leader.cut.CutDriver;
+import lockstep.shard.leader.cut.CutParticipant;
 import lockstep.shard.leader.link.LinkTransport;
 import lockstep.shard.leader.link.Retransmitter;
 import lockstep.shard.leader.move.CopyRefresher;
@@ -74,6 +76,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
   private final BundleManager bundles;
+  private final CutDriver cuts;
   private final ReadResponder reads;
   private final ExpiryTimer expiryTimer;
   private final RemoteObjects remoteObjects;
@@ -135,12 +138,24 @@ public final class LeaderDispatcher implements ShardLeader {
             probeResponder,
             topics);
     bundles = new BundleManager(term, state.bundles, evaluator);
+    CutParticipant cutParticipant =
+        new CutParticipant(
+            term,
+            state.cuts,
+            state.objects,
+            state.links,
+            state.movedKeys,
+            state.adoptedKeys,
+            transport);
+    cuts = new CutDriver(term, cutParticipant);
     reads =
         new ReadResponder(
             term,
             state.objects,
             state.movedKeys,
             state.adoptedKeys,
+            state.cuts,
+            cuts,
             refresher,
             scheduler,
             grantedKeys,
@@ -201,6 +216,7 @@ public final class LeaderDispatcher implements ShardLeader {
     state.channels.setListener(channelOperations);
     state.links.setListener(transport);
     state.heldPuts.setListener(withheldResults);
+    state.cuts.setListener(cutParticipant);
     scheduler.setListener(grantedKeys);
     mover.setListener(placer);
     probeResponder.setLocalOrigin(origin);
@@ -321,6 +337,8 @@ public final class LeaderDispatcher implements ShardLeader {
       retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {
       retransmitter.handlePong(source, pong);
+    } else if (message instanceof LinkMessage.Cut cut) {
+      cuts.handleMessage(source, cut.message());
     } else if (message instanceof LinkMessage.FetchBundle fetch) {
       bundles.handleFetch(source, fetch.id());
     } else {
@@ -341,6 +359,7 @@ public final class LeaderDispatcher implements ShardLeader {
 
       origin.expediteProbes();
       retransmitter.handleReset(shard);
+      cuts.handleLinkReset(shard);
     }
     term.finishInput();
   }
@@ -358,6 +377,7 @@ public final class LeaderDispatcher implements ShardLeader {
     admission.handleTick();
     watches.handleTick();
     reads.handleTick();
+    cuts.handleTick();
     mover.handleTick();
     placer.handleTick();
 

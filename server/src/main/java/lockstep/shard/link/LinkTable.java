@@ -66,6 +66,12 @@ public final class LinkTable {
     return link;
   }
 
+  /** Unlike {@link #getLink}, it creates no link. */
+  public long getReceivedCount(int shard) {
+    Link link = links[shard];
+    return link == null ? 0 : link.receivedCount;
+  }
+
   /** Returns the links that have carried a command, in shard order. */
   public List<Link> findUsedLinks() {
     List<Link> usedLinks = new ArrayList<>();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.invariant.Invariants;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
@@ -35,7 +36,7 @@ import lockstep.wire.Codec;
  */
 public final class MovedKeys {
   /** The shards below this number can be pools. */
-  public static final int MAX_POOL_COUNT = 8;
+  public static final int MAX_POOL_COUNT = Limits.MAX_POOL_COUNT;
 
   public static final int NOT_MOVED = -1;
 

@@ -176,6 +176,15 @@ public final class ObjectTable {
     return RecordScanner.readPage(records, scan, maxEnd, excludedNames);
   }
 
+  public ObjectView openView() {
+    return new ObjectView(records);
+  }
+
+  /** Returns the memory of a new view. */
+  public long estimateViewBytes() {
+    return (long) ObjectView.BYTES_PER_SLOT * records.getCapacity();
+  }
+
   /** Returns a supplier of all present objects, which any thread may use once. */
   public Supplier<Stream<ObjectSummary>> captureSummaries() {
     RecordCapture capture = records.captureRecords();

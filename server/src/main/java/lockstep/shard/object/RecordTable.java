@@ -24,6 +24,13 @@ final class RecordTable {
   private byte[] @Nullable [] records = new byte[MIN_CAPACITY][];
   private int[] hashes = new int[MIN_CAPACITY];
   private final List<WeakReference<RecordCapture>> captures = new ArrayList<>();
+
+  /** Null unless an {@link ObjectView} of this table is open. */
+  private @Nullable RecordSharing sharing;
+
+  /** Whether this is the table of a view, whose records belong to another. */
+  private boolean isCopy;
+
   private int size;
   private long byteCount;
 
@@ -91,7 +98,7 @@ final class RecordTable {
     byte[] previous = requireNonNull(records[slot]);
     byteCount += ObjectRecords.getContentBytes(record) - ObjectRecords.getContentBytes(previous);
     records[slot] = record;
-    recycleArray(previous);
+    releaseArray(slot, previous);
   }
 
   /**
@@ -101,27 +108,35 @@ final class RecordTable {
   void replaceValue(int slot, byte[] value) {
     byte[] previous = requireNonNull(records[slot]);
     byteCount -= ObjectRecords.getContentBytes(previous);
-    byte[] record = ObjectRecords.replaceValue(previous, value, !isCaptured(), pool);
+    byte[] record = ObjectRecords.replaceValue(previous, value, !isShared(slot), pool);
     byteCount += ObjectRecords.getContentBytes(record);
     if (record != previous) {
       records[slot] = record;
-      recycleArray(previous);
+      releaseArray(slot, previous);
     }
   }
 
   /** Overwrites the base of {@code delta} in the occupied {@code slot}, or returns false. */
   boolean tryApplyInPlace(int slot, ValueDelta delta) {
-    if (isCaptured() || !ObjectRecords.tryApplyInPlace(requireNonNull(records[slot]), delta)) {
+    if (isShared(slot) || !ObjectRecords.tryApplyInPlace(requireNonNull(records[slot]), delta)) {
       return false;
     }
     byteCount += delta.length() - delta.baseLength();
     return true;
   }
 
-  private void recycleArray(byte[] record) {
-    if (!isCaptured()) {
+  /** Reuses {@code record}, which has left {@code slot}, unless a reader still has it. */
+  private void releaseArray(int slot, byte[] record) {
+    if (!isShared(slot)) {
       pool.addArray(record, byteCount / POOL_DIVISOR);
     }
+    if (sharing != null) {
+      sharing.detachRecord(slot, record);
+    }
+  }
+
+  private boolean isShared(int slot) {
+    return isCopy || isCaptured() || (sharing != null && sharing.isShared(slot));
   }
 
   private boolean isCaptured() {
@@ -140,7 +155,10 @@ final class RecordTable {
     if (4L * (size + 1) > 3L * records.length) {
       resizeTable(2 * records.length);
     }
-    storeRecord(record, ObjectRecords.computeHash(record));
+    int slot = storeRecord(record, ObjectRecords.computeHash(record));
+    if (sharing != null) {
+      sharing.markUnshared(slot);
+    }
     size++;
     byteCount += ObjectRecords.getContentBytes(record);
   }
@@ -149,7 +167,7 @@ final class RecordTable {
   void removeRecord(int slot) {
     byte[] removed = requireNonNull(records[slot]);
     byteCount -= ObjectRecords.getContentBytes(removed);
-    recycleArray(removed);
+    releaseArray(slot, removed);
     size--;
     int mask = records.length - 1;
     int gap = slot;
@@ -158,6 +176,9 @@ final class RecordTable {
       if (((next - hashes[next]) & mask) >= ((next - gap) & mask)) {
         records[gap] = records[next];
         hashes[gap] = hashes[next];
+        if (sharing != null) {
+          sharing.moveSlot(next, gap);
+        }
         gap = next;
       }
     }
@@ -174,7 +195,33 @@ final class RecordTable {
     return capture;
   }
 
-  private void storeRecord(byte[] record, int hash) {
+  /** Keeps the present records unchanged until {@link #removeView}. */
+  RecordSharing.Usage addView() {
+    if (sharing == null) {
+      sharing = new RecordSharing(records.length);
+    }
+    return sharing.addView();
+  }
+
+  void removeView(RecordSharing.Usage usage) {
+    if (!requireNonNull(sharing).removeView(usage)) {
+      sharing = null;
+    }
+  }
+
+  /** Returns a table with the same records, none of which it overwrites. */
+  RecordTable createCopy() {
+    RecordTable copy = new RecordTable();
+    copy.records = records.clone();
+    copy.hashes = hashes.clone();
+    copy.size = size;
+    copy.byteCount = byteCount;
+    copy.isCopy = true;
+    return copy;
+  }
+
+  /** Returns the slot. */
+  private int storeRecord(byte[] record, int hash) {
     int mask = records.length - 1;
     int slot = hash & mask;
     while (records[slot] != null) {
@@ -182,6 +229,7 @@ final class RecordTable {
     }
     records[slot] = record;
     hashes[slot] = hash;
+    return slot;
   }
 
   private void resizeTable(int capacity) {
@@ -189,10 +237,13 @@ final class RecordTable {
     int[] oldHashes = hashes;
     records = new byte[capacity][];
     hashes = new int[capacity];
+    // The old hashes are not needed again, so their array receives the new slots.
     for (int slot = 0; slot < oldRecords.length; slot++) {
-      if (oldRecords[slot] != null) {
-        storeRecord(oldRecords[slot], oldHashes[slot]);
-      }
+      oldHashes[slot] =
+          oldRecords[slot] == null ? -1 : storeRecord(oldRecords[slot], oldHashes[slot]);
+    }
+    if (sharing != null) {
+      sharing.moveSlots(oldHashes, capacity);
     }
   }
 }

@@ -13,6 +13,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.cut.CutCommand;
 import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.LinkPosition;
@@ -359,6 +360,7 @@ public sealed interface Command {
       } else {
         state.adoptedKeys.applyCommand(source, (LinkCommand.ToPool) command);
       }
+      state.cuts.observeCommand(source, command);
     }
   }
 
@@ -368,6 +370,15 @@ public sealed interface Command {
     @Override
     public void applyTo(ShardState state) {
       state.participant.withdrawClaim(coordinator, attemptId);
+    }
+  }
+
+  /** Captures or frees a cut, from which clients read their snapshots. */
+  @Tag(240)
+  record ChangeCuts(CutCommand command) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.cuts.applyCommand(command);
     }
   }
 

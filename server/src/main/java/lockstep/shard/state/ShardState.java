@@ -6,6 +6,7 @@ import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.FeedChannels;
+import lockstep.shard.cut.CutTable;
 import lockstep.shard.link.LinkTable;
 import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
@@ -44,6 +45,7 @@ public final class ShardState {
   public final Participant participant;
   public final MovedKeys movedKeys;
   public final AdoptedKeys adoptedKeys;
+  public final CutTable cuts;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
   public final TopicTable topics = new TopicTable(new FeedChannels(channels, channelRequests));
 
@@ -55,6 +57,7 @@ public final class ShardState {
     claims = new ClaimTable(shard, sessions, channels, heldPuts);
     movedKeys = new MovedKeys(shard, shardCount, objects, bundles, watches, claims, links);
     adoptedKeys = new AdoptedKeys(shard, objects, bundles, claims, links);
+    cuts = new CutTable(objects, movedKeys, links);
     objects.setWriteObserver(adoptedKeys);
     EffectApplier applier = new EffectApplier(objects, channels, heldPuts);
     coordinator = new Coordinator(shard, sessions, objects, claims, links, bundles, applier);
@@ -67,6 +70,7 @@ public final class ShardState {
     channels.setListener(ChannelListener.NONE);
     links.setListener(LinkTable.Listener.NONE);
     heldPuts.setListener(HeldPuts.Listener.NONE);
+    cuts.setListener(CutTable.Listener.NONE);
   }
 
   public SnapshotWriter captureSnapshot() {
@@ -86,6 +90,7 @@ public final class ShardState {
     channels.expiries.capture(snapshot);
     movedKeys.capture(snapshot);
     adoptedKeys.capture(snapshot);
+    cuts.capture(snapshot);
     topics.capture(snapshot);
 
     return snapshot;
@@ -107,6 +112,7 @@ public final class ShardState {
     channels.expiries.restore(snapshot);
     movedKeys.restore(snapshot);
     adoptedKeys.restore(snapshot);
+    cuts.restore(snapshot);
     topics.restore(snapshot);
   }
 }

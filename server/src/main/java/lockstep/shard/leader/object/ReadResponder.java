@@ -16,6 +16,9 @@ import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.cut.CutContent;
+import lockstep.shard.cut.CutTable;
+import lockstep.shard.leader.cut.CutDriver;
 import lockstep.shard.leader.move.CopyRefresher;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Term;
@@ -44,6 +47,8 @@ public final class ReadResponder {
   private final ObjectTable objectTable;
   private final MovedKeys movedKeys;
   private final AdoptedKeys adoptedKeys;
+  private final CutTable cutTable;
+  private final CutDriver cuts;
   private final CopyRefresher refresher;
   private final KeyScheduler scheduler;
   private final GrantedKeys grantedKeys;
@@ -58,6 +63,8 @@ public final class ReadResponder {
       ObjectTable objectTable,
       MovedKeys movedKeys,
       AdoptedKeys adoptedKeys,
+      CutTable cutTable,
+      CutDriver cuts,
       CopyRefresher refresher,
       KeyScheduler scheduler,
       GrantedKeys grantedKeys,
@@ -66,6 +73,8 @@ public final class ReadResponder {
     this.objectTable = objectTable;
     this.movedKeys = movedKeys;
     this.adoptedKeys = adoptedKeys;
+    this.cutTable = cutTable;
+    this.cuts = cuts;
     this.refresher = refresher;
     this.scheduler = scheduler;
     this.grantedKeys = grantedKeys;
@@ -116,7 +125,13 @@ public final class ReadResponder {
     if (read.hasDeadline() && client.measureAgeMillis(read) > read.remainingMillis()) {
       return;
     }
-    if (read instanceof ClientMessage.Scan scan) {
+    if (read.cutId() != ClientMessage.Query.NO_CUT) {
+      answerFromCut(client, read);
+    } else if (read instanceof ClientMessage.OpenSnapshot open) {
+      cuts.openSnapshot(client, open);
+    } else if (read instanceof ClientMessage.CloseSnapshot close) {
+      cuts.closeSnapshot(client, close);
+    } else if (read instanceof ClientMessage.Scan scan) {
       startScan(client, scan);
     } else if (read instanceof ClientMessage.Read single) {
       if (refresher.isAway(single.name())) {
@@ -125,6 +140,24 @@ public final class ReadResponder {
         awaitRefresh(client, read, single.name(), number, () -> answerAfterGrants(client, single));
       } else {
         answerAfterGrants(client, single);
+      }
+    }
+  }
+
+  /** A cut never changes, so its reads wait for no key. */
+  private void answerFromCut(ClientEndpoint client, ClientMessage.Query read) {
+    CutContent content = cutTable.findContent(read.cutId());
+    if (content == null || !content.isComplete()) {
+      term.context.sendToClient(client, new ServerMessage.SnapshotLost(term.shard, read.readId()));
+    } else if (read instanceof ClientMessage.Scan scan) {
+      sendPage(client, scan, content.objects.readPage(scan));
+    } else if (read instanceof ClientMessage.Read single) {
+      int pool = content.findPool(single.name());
+      if (pool == MovedKeys.NOT_MOVED) {
+        sendObject(client, single, content.objects.findObject(single.name()));
+      } else {
+        term.context.sendToClient(
+            client, new ServerMessage.SnapshotKeyMoved(term.shard, read.readId(), pool));
       }
     }
   }
@@ -189,7 +222,10 @@ public final class ReadResponder {
       awaitRelease(client, scan, heldName, nextStep);
       return;
     }
-    ScanPage page = objectTable.readPage(scan, end, adoptedKeys.getKeys());
+    sendPage(client, scan, objectTable.readPage(scan, end, adoptedKeys.getKeys()));
+  }
+
+  private void sendPage(ClientEndpoint client, ClientMessage.Scan scan, ScanPage page) {
     term.context.sendToClient(
         client,
         new ServerMessage.ScanReply(
@@ -307,7 +343,11 @@ public final class ReadResponder {
           client, new ServerMessage.ReadMoved(term.shard, read.readId()));
       return;
     }
-    StoredObject object = objectTable.findObject(read.name());
+    sendObject(client, read, objectTable.findObject(read.name()));
+  }
+
+  private void sendObject(
+      ClientEndpoint client, ClientMessage.Read read, @Nullable StoredObject object) {
     term.context.sendToClient(
         client,
         new ServerMessage.ReadReply(

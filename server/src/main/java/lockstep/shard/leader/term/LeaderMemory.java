@@ -41,6 +41,7 @@ public final class LeaderMemory {
   public final MemoryAccount transactionValues;
   public final MemoryAccount grantedValues;
   public final MemoryAccount watchEvents;
+  public final MemoryAccount cuts;
   private final MemoryAccount results;
   private final MemoryAccount absentResults;
   private final MemoryAccount watchHistory;
@@ -68,6 +69,7 @@ public final class LeaderMemory {
     transactionValues = budget.openAccount(Use.TRANSACTION_VALUES);
     grantedValues = budget.openAccount(Use.GRANTED_VALUES);
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
+    cuts = budget.openAccount(Use.SNAPSHOTS);
     results = budget.openAccount(Use.RESULTS);
     absentResults = budget.openAccount(Use.ABSENT_RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
@@ -89,6 +91,7 @@ public final class LeaderMemory {
             transactionValues,
             grantedValues,
             watchEvents,
+            cuts,
             results,
             absentResults,
             watchHistory)

@@ -55,6 +55,7 @@ public final class Term {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private boolean isContinuationScheduled;
   private boolean isStopped;
+  private boolean isPaused;
   private long attemptCount;
 
   public Term(ShardState state, LeaderContext context, Timeouts timeouts) {
@@ -217,9 +218,19 @@ public final class Term {
         });
   }
 
+  /** See {@link LeaderContext#pauseInputs}. The scheduled tasks wait for {@link #handleResume}. */
+  public void pauseInputs(long pauseId, long timeoutNanos) {
+    isPaused = true;
+    context.pauseInputs(pauseId, timeoutNanos);
+  }
+
+  public void handleResume() {
+    isPaused = false;
+  }
+
   /** Runs the scheduled tasks. Every input ends with this call. */
   public void finishInput() {
-    for (int taskCount = 0; ; taskCount++) {
+    for (int taskCount = 0; !isPaused; taskCount++) {
       while (!urgentTasks.isEmpty()) {
         urgentTasks.removeFirst().run();
       }
