@@ -390,7 +390,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     }
     boolean failsFast = shouldFailFast(isBlocking && HandlerContext.isHandlingHeldValue());
     ObjectCall call = new ObjectCall(this, procedure, target, arguments, isBlocking, failsFast);
-    callSequences.submitCall(target.getName(), call, isBlocking);
+    callSequences.submitCall(target.getObjectName(), call, isBlocking);
     return call.pending;
   }
 

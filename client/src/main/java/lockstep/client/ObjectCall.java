@@ -80,13 +80,17 @@ final class ObjectCall implements ResultHandler {
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
         new Operation.Transact(
-                captured.call(), List.of(target.getName()), List.of(), List.of(), sequence != null)
+                captured.call(),
+                List.of(target.getObjectName()),
+                List.of(),
+                List.of(),
+                sequence != null)
             .withRecordedValues(recordedValues);
     runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
   }
 
   private ClientMemoryBudget.Share getMemoryShare() {
-    return runtime.getCore().getBudget().requests.forHolder(target.getName());
+    return runtime.getCore().getBudget().requests.forHolder(target.getObjectName());
   }
 
   /** Charges this unsent call to the budget, or fails it and returns false. */

@@ -25,7 +25,7 @@ final class RefReads {
 
   void recordRead(ReferenceHandle<?> target) {
     readCount++;
-    lastName = target.getName();
+    lastName = target.getObjectName();
   }
 
   long getReadCount() {

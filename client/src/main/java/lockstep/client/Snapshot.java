@@ -76,7 +76,7 @@ public final class Snapshot implements Closeable {
     LocalTransaction.checkClusterAccess(subject);
     Calls.requireSameCluster(client, handle);
     return this.<@Nullable StoredObject>read(
-        subject, () -> source.findObject(handle.getName(), subject));
+        subject, () -> source.findObject(handle.getObjectName(), subject));
   }
 
   private @Nullable Object decodeValue(StoredObject object) {

@@ -165,7 +165,7 @@ final class TransactionDeliveries {
     List<ObjectName> names = new ArrayList<>();
     for (Handle handle : call.handles()) {
       if (handle instanceof RemoteChannel<?> channel && channel.isKnownPromise()) {
-        names.add(channel.getName());
+        names.add(channel.getObjectName());
       }
     }
     return names;

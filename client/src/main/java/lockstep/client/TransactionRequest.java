@@ -110,7 +110,7 @@ final class TransactionRequest implements ResultHandler {
       List<?> values, Class<? extends Handle> handleType, List<ObjectName> names) {
     for (int index = 0; index < values.size() && names.size() < MAX_PREDICTED_KEYS; index++) {
       if (handleType.isInstance(values.get(index))) {
-        ObjectName name = ((Handle) values.get(index)).getName();
+        ObjectName name = ((Handle) values.get(index)).getObjectName();
         if (!names.contains(name)) {
           names.add(name);
         }
@@ -137,7 +137,7 @@ final class TransactionRequest implements ResultHandler {
 
   private static @Nullable ObjectName findPutName(@Nullable Object predicted) {
     if (!(predicted instanceof Prediction.Put put)) {
-      return predicted instanceof RemoteChannel<?> channel ? channel.getName() : null;
+      return predicted instanceof RemoteChannel<?> channel ? channel.getObjectName() : null;
     } else if (put.target() instanceof RemoteTopic<?> topic && put.key() != null) {
       try {
         return topic.createKeyName(PutOptions.DEFAULTS.withKey(put.key()));

@@ -59,7 +59,7 @@ final class WatchNotifier implements WatchHandler {
       IFn callback,
       Consumer<WatchNotifier> endListener) {
     this.runtime = runtime;
-    this.memory = runtime.getCore().getBudget().watches.forHolder(target.getName());
+    this.memory = runtime.getCore().getBudget().watches.forHolder(target.getObjectName());
     this.target = target;
     this.key = key;
     this.callback = callback;
@@ -71,7 +71,7 @@ final class WatchNotifier implements WatchHandler {
     Cancellable newSubscription =
         runtime
             .getCore()
-            .watch(target.getName(), target.getKind(), runtime.getTimeoutNanos(), this);
+            .watch(target.getObjectName(), target.getKind(), runtime.getTimeoutNanos(), this);
     synchronized (this) {
       subscription = newSubscription;
       if (isStopped) {
@@ -111,7 +111,7 @@ final class WatchNotifier implements WatchHandler {
     runtime
         .getCore()
         .awaitWatchEvents(
-            target.getName(),
+            target.getObjectName(),
             runtime.getTimeoutNanos(),
             new ResultHandler() {
               @Override

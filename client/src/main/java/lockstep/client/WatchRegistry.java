@@ -71,7 +71,7 @@ final class WatchRegistry {
   private @Nullable WatchNotifier tryStartWatch(
       ReferenceHandle<?> target, @Nullable Object key, IFn callback) {
     ClientRuntime.throwIfRefused(
-        runtime.getCore().getBudget().watches.forHolder(target.getName()).findRefusal(),
+        runtime.getCore().getBudget().watches.forHolder(target.getObjectName()).findRefusal(),
         () -> "adding a watch to " + target);
     WatchNotifier watch = new WatchNotifier(runtime, target, key, callback, this::unregisterWatch);
     IPersistentMap watches =

@@ -32,7 +32,7 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
   }
 
   @Override
-  public ObjectName getName() {
+  public ObjectName getObjectName() {
     return name;
   }
 

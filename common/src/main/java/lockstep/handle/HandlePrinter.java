@@ -28,7 +28,7 @@ public final class HandlePrinter extends AFn {
   @Override
   public @Nullable Object invoke(Object value, Object writer) {
     Handle handle = (Handle) value;
-    Enum<?> topicKind = TopicName.findKind(handle.getName());
+    Enum<?> topicKind = TopicName.findKind(handle.getObjectName());
     String kind =
         (topicKind != null ? topicKind : handle.getKind()).name().toLowerCase(Locale.ROOT);
     try {
@@ -36,6 +36,6 @@ public final class HandlePrinter extends AFn {
     } catch (IOException e) {
       throw Util.sneakyThrow(e);
     }
-    return RT.var("clojure.core", "print-method").invoke(handle.getName().toString(), writer);
+    return RT.var("clojure.core", "print-method").invoke(handle.getName(), writer);
   }
 }

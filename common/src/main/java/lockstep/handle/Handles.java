@@ -34,7 +34,7 @@ public final class Handles {
 
   /** Returns the kind and the name for a message, as in {@code atom "driver/7"}. */
   public static String describe(Handle handle) {
-    return describe(handle.getKind(), handle.getName());
+    return describe(handle.getKind(), handle.getObjectName());
   }
 
   public static String describe(ObjectKind kind, ObjectName name) {
@@ -61,7 +61,7 @@ public final class Handles {
     String cause =
         actualKind == null
             ? "it was never created or has been deleted; create it first"
-            : "the name belongs to " + describe(actualKind, handle.getName());
+            : "the name belongs to " + describe(actualKind, handle.getObjectName());
     return new LockstepException(ErrorType.NOT_FOUND, describeAbsence(handle) + cause);
   }
 

@@ -46,10 +46,10 @@ final class OrderingKeyEncoder {
     } else if (key instanceof Map.Entry<?, ?> entry) {
       return encodeElements(LIST_TAG, Arrays.asList(entry.getKey(), entry.getValue()));
     } else if (key instanceof Handle handle) {
-      WireWriter writer = new WireWriter(Long.BYTES + handle.getName().getBytes().length);
+      WireWriter writer = new WireWriter(Long.BYTES + handle.getObjectName().getBytes().length);
       writer.writeByte(HANDLE_TAG);
       writer.writeByte(handle.getKind().ordinal());
-      writer.writeBytes(handle.getName().getBytes());
+      writer.writeBytes(handle.getObjectName().getBytes());
       countBytes(writer.size());
       return writer.toByteArray();
     }

@@ -92,7 +92,7 @@ public record PutOptions(Duration delay, @Nullable Object key, byte @Nullable []
               + TopicName.describe(topic)
               + " cannot have :delay-ms; put on a channel instead");
     } else if (key instanceof Handle handle) {
-      return TopicName.createKeyName(topic, TopicName.computeKeyHash(handle.getName()));
+      return TopicName.createKeyName(topic, TopicName.computeKeyHash(handle.getObjectName()));
     } else if (key == null) {
       return TopicName.createKeyName(topic, keylessHash.getAsLong());
     }

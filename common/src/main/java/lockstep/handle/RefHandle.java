@@ -36,7 +36,7 @@ public final class RefHandle<T extends @Nullable Object> extends Ref implements 
   }
 
   @Override
-  public ObjectName getName() {
+  public ObjectName getObjectName() {
     return name;
   }
 

@@ -1,5 +1,6 @@
 package lockstep.value;
 
+import clojure.lang.Named;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.wire.MalformedDataException;
@@ -8,8 +9,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * A reference to an atom, a ref or a channel. It is encoded as its kind, name and auto-ack flag.
  */
-public interface Handle {
-  ObjectName getName();
+public interface Handle extends Named {
+  ObjectName getObjectName();
+
+  /** Returns the name as text. That of a subscription is {@code topic/subscription}. */
+  @Override
+  default String getName() {
+    return getObjectName().toString();
+  }
+
+  /** Returns null, because a slash in a name has no meaning. */
+  @Override
+  default @Nullable String getNamespace() {
+    return null;
+  }
 
   ObjectKind getKind();
 

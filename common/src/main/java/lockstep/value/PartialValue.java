@@ -28,7 +28,7 @@ public record PartialValue(byte[] bytes, boolean isComplete, boolean omitsDelay)
 
   private static final int MAX_SEQUENCE_LENGTH = 1024;
 
-  private record Placeholder(ObjectKind getKind, ObjectName getName) implements Handle {}
+  private record Placeholder(ObjectKind getKind, ObjectName getObjectName) implements Handle {}
 
   public static boolean isPlaceholder(ObjectName name) {
     return name.toString().startsWith(PLACEHOLDER_PREFIX);

@@ -417,7 +417,7 @@ public class ValueWriter {
     onHandle(handle);
     output.writeHeader(
         Tags.HANDLE, handle.getKind().ordinal() | (handle.isAutoAck() ? Tags.AUTO_ACK_FLAG : 0));
-    output.writeBytes(handle.getName().getBytes());
+    output.writeBytes(handle.getObjectName().getBytes());
   }
 
   private void writeEntries(IKVReduce map) {

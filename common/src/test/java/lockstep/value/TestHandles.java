@@ -7,7 +7,7 @@ import lockstep.protocol.ObjectName;
 public final class TestHandles implements HandleResolver, StoreMarker {
   public static final TestHandles INSTANCE = new TestHandles();
 
-  private record TestHandle(ObjectKind getKind, ObjectName getName) implements Handle {}
+  private record TestHandle(ObjectKind getKind, ObjectName getObjectName) implements Handle {}
 
   private TestHandles() {}
 

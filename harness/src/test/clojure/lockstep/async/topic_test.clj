@@ -107,7 +107,7 @@
   (let [shards (ShardMap. 4)]
     (doseq [^RemoteTopic topic [(open-topic {}) (open-topic {:partitions 12})]
             ^lockstep.value.Handle handle (repeatedly 20 #(ls/atom *client* (create-name) 0))]
-      (is (= (.getOwner shards (.getName handle))
+      (is (= (.getOwner shards (.getObjectName handle))
              (.getOwner shards ^ObjectName (.createKeyName topic (.withKey PutOptions/DEFAULTS handle))))))))
 
 (deftest stored-handles-work-in-another-client

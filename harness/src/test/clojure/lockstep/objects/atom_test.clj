@@ -2,6 +2,7 @@
   (:require [clojure.pprint :as pprint]
             [clojure.string :as string]
             [clojure.test :refer [deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
             [lockstep.core :as ls]
             [lockstep.objects.fixture :as fixture
              :refer [catch-error-type catch-exception client create-atom create-ref generate-name
@@ -44,6 +45,16 @@
       (is (= :lockstep/not-found (catch-error-type (operation a)))))
     (is (true? (ls/create! a -1)))
     (is (= [-1 nil nil] [@a (meta a) (get-validator a)]))))
+
+(deftest name-returns-the-name-of-a-handle
+  (with-open [client (fixture/connect)]
+    (let [topic (lsa/topic client "named-topic" {:partitions 2})
+          handles [(ls/atom client "named/atom" nil) (ls/ref client "{tag}ref") (lsa/chan client "named-channel")
+                   topic (lsa/subscribe topic "billing")]
+          expected ["named/atom" "{tag}ref" "named-channel" "named-topic" "named-topic/billing"]]
+      (is (= expected (map name handles)))
+      (is (every? nil? (map namespace handles)))
+      (is (= expected (swap! (first handles) (fn [_] (mapv name handles))))))))
 
 (deftest validators
   (is (thrown-with-msg? IllegalStateException #"Invalid reference state"

@@ -211,7 +211,7 @@ class JavaChannelTest {
       RemoteChannel<byte[]> reply = holder.getChannels().openChannel("reply", BUFFER);
       reply.put(new byte[1]);
       Delivery<byte[]> deleted = reply.take();
-      client.getChannels().getChannel(reply.getName()).delete();
+      client.getChannels().getChannel(reply.getObjectName()).delete();
       RemoteChannel<byte[]> next = holder.getChannels().openChannel("next-reply", BUFFER);
       next.put(new byte[2 << 20]);
       Delivery<byte[]> held = next.take();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints encoded values as Clojure does, without loading or running any application code. */
 final class ValuePrinter implements HandleResolver, CodeResolver {
-  private record PrintedHandle(ObjectKind getKind, ObjectName getName) implements Handle {
+  private record PrintedHandle(ObjectKind getKind, ObjectName getObjectName) implements Handle {
     @Override
     public Handle withAutoAck() {
       return this;

@@ -94,9 +94,10 @@ class ClientLimitsTest {
           earlier.send(
               List.of(
                   new ClientMessage.Request(
-                      0, 0, sequence, 0, 0, new Operation.Watch(atom.getName()))));
+                      0, 0, sequence, 0, 0, new Operation.Watch(atom.getObjectName()))));
           Result result = ((ServerMessage.Reply) earlier.receive()).result();
-          positions.add(new WatchPosition(atom.getName(), ((Result.Watching) result).version()));
+          positions.add(
+              new WatchPosition(atom.getObjectName(), ((Result.Watching) result).version()));
         }
       }
       for (WatchPosition position : positions) {

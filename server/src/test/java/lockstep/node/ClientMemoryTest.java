@@ -106,7 +106,8 @@ class ClientMemoryTest {
       ProtocolClient watcher = openSession();
       watcher.send(
           List.of(
-              new ClientMessage.Request(0, 0, 1, 0, 0, new Operation.Watch(document.getName()))));
+              new ClientMessage.Request(
+                  0, 0, 1, 0, 0, new Operation.Watch(document.getObjectName()))));
       watcher.receive();
       watcher.getConnection().setReadingPaused(true);
     }
@@ -126,7 +127,8 @@ class ClientMemoryTest {
       reader.getConnection().setReadingPaused(true);
       for (int readId = 0; readId < 8; readId++) {
         reader.send(
-            List.of(new ClientMessage.Read(0, readId, CommitReceipt.NONE, document.getName())));
+            List.of(
+                new ClientMessage.Read(0, readId, CommitReceipt.NONE, document.getObjectName())));
       }
     }
     for (int count = 0; count < 20; count++) {

@@ -36,7 +36,7 @@ public final class ChannelPort {
     channel.startTake(
         outcome ->
             channels.executeInOrder(
-                channel.getName(),
+                channel.getObjectName(),
                 channel.getDeliveryBudget(),
                 outcome.countPayloadBytes(),
                 () -> finishTake(channel, outcome, callback, () -> startTake(channel, callback))));
@@ -113,8 +113,8 @@ public final class ChannelPort {
       RemoteChannel<?> channel, PortCallback callback, Supplier<Boolean> outcome) {
     Channels channels = channel.channels;
     channels.executeInOrder(
-        channel.getName(),
-        channels.core.getBudget().puts.forHolder(channel.getName()),
+        channel.getObjectName(),
+        channels.core.getBudget().puts.forHolder(channel.getObjectName()),
         0,
         () -> PortCallback.deliver(callback, outcome));
   }
@@ -171,7 +171,7 @@ public final class ChannelPort {
 
   /** Returns the channels that a take clause on {@code channel} needs one clause each for. */
   public static List<ObjectName> listSources(RemoteChannel<?> channel) {
-    return channel.channels.core.listSources(channel.getName());
+    return channel.channels.core.listSources(channel.getObjectName());
   }
 
   /** The channel of a feed also ends at a seek, and if its subscription has missed values. */
@@ -193,7 +193,7 @@ public final class ChannelPort {
     return outcome -> {
       if (outcome instanceof TakeOutcome.Drained) {
         channels.core.checkFeed(
-            subscription.getName(), feed, channels.runtime.getTimeoutNanos(), check);
+            subscription.getObjectName(), feed, channels.runtime.getTimeoutNanos(), check);
       } else {
         receiver.accept(outcome);
       }
@@ -202,7 +202,7 @@ public final class ChannelPort {
 
   /** Implements {@link Selection.Clause#checkEmptiness} for a take. */
   public static CompletableFuture<Boolean> checkEmptiness(RemoteChannel<?> channel) {
-    return channel.channels.core.checkEmptiness(channel.getName());
+    return channel.channels.core.checkEmptiness(channel.getObjectName());
   }
 
   /** Like {@link #startTakeClause}, for a put. */
@@ -210,14 +210,15 @@ public final class ChannelPort {
       RemoteChannel<?> channel, Selection selection, Object value, PortCallback callback) {
     Channels channels = channel.channels;
     ChannelWriter.ReservedPut put = channel.writer.prepareReservedPut(value);
-    ClientMemoryBudget.Share memory = channels.core.getBudget().puts.forHolder(channel.getName());
+    ClientMemoryBudget.Share memory =
+        channels.core.getBudget().puts.forHolder(channel.getObjectName());
     selection.addEndAction(memory.chargeUntilRun(put.byteCount(), () -> {}));
     Executor executor = selection.getExecutor();
     ChannelWriter.PutListener listener =
         result -> executor.execute(() -> PortCallback.deliver(callback, result));
     return channels.core.startPutClause(
         selection,
-        channel.getName(),
+        channel.getObjectName(),
         channels.runtime.getTimeoutNanos(),
         ReserveOutcome.createHandler(
             outcome -> executor.execute(() -> finishPutClause(channel, put, outcome, listener))));

@@ -28,7 +28,7 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
 
   @Override
   public ConsumerWindow openWindow(WindowHandler handler) {
-    return source.channels.core.openWindow(source.getName(), handler);
+    return source.channels.core.openWindow(source.getObjectName(), handler);
   }
 
   @Override
@@ -38,7 +38,7 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
 
   @Override
   public byte[] encodeFailure(int attemptCount, Throwable error) {
-    return new DeliveryFailure(source.getName().toString(), attemptCount, error)
+    return new DeliveryFailure(source.getName(), attemptCount, error)
         .encode(source.channels.runtime);
   }
 
@@ -98,7 +98,7 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
                     Procedure.MOVE_DELIVERY.toCallValues(null, arguments))),
             List.of(),
             List.of(delivered.id()),
-            List.of(target.getName()));
+            List.of(target.getObjectName()));
     PendingResult<Boolean> pending = runtime.createPendingResult();
     runtime.submitInterruptibly(
         move,

@@ -111,7 +111,7 @@ public record ConsumerOptions(
     if (channel.writer.transducer != null) {
       throw new IllegalArgumentException(
           "the handle to dead-letter " + channel + " has a transducer; pass a plain handle");
-    } else if (TopicName.isSubscription(channel.getName())) {
+    } else if (TopicName.isSubscription(channel.getObjectName())) {
       throw new IllegalArgumentException(channel + " accepts no dead letters; pass a channel");
     }
     return withDeadLetterHandler(new DeadLetterChannel(channel));

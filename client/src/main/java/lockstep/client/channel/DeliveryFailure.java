@@ -47,7 +47,7 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
               ErrorType.LIMIT_EXCEEDED,
               "the last exception was not stored, because a server was short of heap or disk");
       error.setStackTrace(new StackTraceElement[0]);
-      return new DeliveryFailure(channel.getName().toString(), stored.attemptCount(), error)
+      return new DeliveryFailure(channel.getName(), stored.attemptCount(), error)
           .encode(channel.channels.runtime);
     } catch (MalformedDataException e) {
       return bytes;
@@ -57,7 +57,7 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
   /** Returns whether the failure in {@code bytes} happened on {@code channel}. */
   static boolean isFromChannel(byte[] bytes, RemoteChannel<?> channel) {
     try {
-      return StoredFailure.decode(bytes).channelName().equals(channel.getName().toString());
+      return StoredFailure.decode(bytes).channelName().equals(channel.getName());
     } catch (MalformedDataException e) {
       return false;
     }

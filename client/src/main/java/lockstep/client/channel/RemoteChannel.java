@@ -118,7 +118,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   }
 
   @Override
-  public ObjectName getName() {
+  public ObjectName getObjectName() {
     return name;
   }
 

@@ -199,7 +199,7 @@ public final class RemoteTopic<T> implements ChannelHandle {
   }
 
   @Override
-  public ObjectName getName() {
+  public ObjectName getObjectName() {
     return name;
   }
 

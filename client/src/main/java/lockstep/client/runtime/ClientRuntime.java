@@ -146,7 +146,7 @@ public final class ClientRuntime {
   public <T extends @Nullable Object> PendingResult<T> read(
       Handle target, boolean failsFast, Function<@Nullable StoredObject, T> decoder) {
     return read(
-        target.getName(),
+        target.getObjectName(),
         ClientMessage.Query.NO_CUT,
         () -> "a read of " + target,
         failsFast,

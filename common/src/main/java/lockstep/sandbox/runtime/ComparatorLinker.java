@@ -26,7 +26,7 @@ import lockstep.value.PartialValue;
 final class ComparatorLinker extends SandboxLinkPolicy implements HandleResolver {
   private static final int MAX_LINKED_BUNDLE_COUNT = 64;
 
-  private record ChannelName(ObjectKind getKind, ObjectName getName) implements Handle {
+  private record ChannelName(ObjectKind getKind, ObjectName getObjectName) implements Handle {
     @Override
     public Handle withAutoAck() {
       return this;

@@ -80,6 +80,16 @@ interface LocalObjectPlaceholder extends Handle {
             });
   }
 
+  @Override
+  default String getName() {
+    throw refuseUse();
+  }
+
+  @Override
+  default String getNamespace() {
+    throw refuseUse();
+  }
+
   static Error refuseUse() {
     return Guard.refuse("The comparator uses an object that exists only outside the sandbox.");
   }
@@ -94,7 +104,7 @@ interface LocalObjectPlaceholder extends Handle {
     }
 
     @Override
-    public ObjectName getName() {
+    public ObjectName getObjectName() {
       return name;
     }
 

@@ -29,7 +29,7 @@ public final class ValueGuards {
   public static boolean checkInstanceTest(
       @Nullable Object value, boolean result, String className) {
     if (value instanceof LocalObjectPlaceholder placeholder
-        && result != PartialValue.isOriginalInstance(placeholder.getName(), className)) {
+        && result != PartialValue.isOriginalInstance(placeholder.getObjectName(), className)) {
       throw LocalObjectPlaceholder.refuseUse();
     }
     return result;

@@ -16,7 +16,7 @@ final class Samples implements HandleResolver, StoreMarker {
   static final CallEncoder ENCODER =
       new CallEncoder(new BundleVerifier(), SandboxedComparator::new);
 
-  private record SampleHandle(ObjectKind getKind, ObjectName getName) implements Handle {}
+  private record SampleHandle(ObjectKind getKind, ObjectName getObjectName) implements Handle {}
 
   private Samples() {}
 

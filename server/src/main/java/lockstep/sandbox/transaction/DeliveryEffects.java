@@ -115,9 +115,10 @@ final class DeliveryEffects {
 
   private boolean isOfChannel(Mark mark, ChannelHandle channel) {
     return mark instanceof Mark.Listed listed
-        ? TopicName.isSource(input.getDeliveries().get(listed.index()).channel(), channel.getName())
+        ? TopicName.isSource(
+            input.getDeliveries().get(listed.index()).channel(), channel.getObjectName())
         : mark instanceof Mark.Ended ended
-            && TopicName.isSource(ended.channel(), channel.getName());
+            && TopicName.isSource(ended.channel(), channel.getObjectName());
   }
 
   /**
@@ -131,7 +132,7 @@ final class DeliveryEffects {
         || !isOfChannel(handled.mark(), channel)
         || (handled.mark() instanceof Mark.Listed listed && isAcknowledged.get(listed.index()))
         || !Util.equiv(getHandledValue(handled), value)) {
-      if (table.promiseChannels().contains(channel.getName())) {
+      if (table.promiseChannels().contains(channel.getObjectName())) {
         return null;
       }
       throw Guard.refuse(Handles.describeUnidentifiedDelivery(channel) + ".");
@@ -159,7 +160,7 @@ final class DeliveryEffects {
 
   /** Returns whether the run failed to acknowledge a delivery of one of {@code channels}. */
   boolean hasRevocationOn(List<ObjectName> channels) {
-    return revokedChannel != null && channels.contains(revokedChannel.getName());
+    return revokedChannel != null && channels.contains(revokedChannel.getObjectName());
   }
 
   /** Returns {@link CallResult#endedDeliveries} of a run that commits. */

@@ -45,10 +45,10 @@ final class PutEffects {
     }
     return putEncodedValue(
         channel,
-        TopicName.isTopic(channel.getName())
+        TopicName.isTopic(channel.getObjectName())
             ? options.createKeyName(
-                channel.getName(), runtime::encodeValue, this::computeKeylessHash)
-            : channel.getName(),
+                channel.getObjectName(), runtime::encodeValue, this::computeKeylessHash)
+            : channel.getObjectName(),
         () -> {
           byte[] encoded = runtime.encodeValue(value);
           return options.isDefault() ? encoded : options.wrapValue(encoded, runtime::encodeValue);
@@ -77,7 +77,7 @@ final class PutEffects {
           throw LockstepException.fromFailure(
               FailureKind.FUNCTION_REJECTED,
               ChannelBuffer.describeUnbufferedRefusal(
-                  channel.getName(), "a put in a transaction or a dead letter"));
+                  channel.getObjectName(), "a put in a transaction or a dead letter"));
       case NOT_RESERVED -> {
         if (!unreservedChannels.contains(name)) {
           unreservedChannels.add(name);

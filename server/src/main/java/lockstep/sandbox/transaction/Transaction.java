@@ -110,7 +110,7 @@ final class Transaction {
       @Nullable Object[] arguments, PutEffects puts, DeliveryEffects deliveries) {
     byte[] bytes = (byte[]) Objects.requireNonNull(arguments[2]);
     ChannelHandle target = (ChannelHandle) Objects.requireNonNull(arguments[1]);
-    boolean isOpen = puts.putEncodedValue(target, target.getName(), () -> bytes);
+    boolean isOpen = puts.putEncodedValue(target, target.getObjectName(), () -> bytes);
     if (isOpen) {
       deliveries.acknowledgeDelivery(
           (ChannelHandle) Objects.requireNonNull(arguments[0]), new TransactionCall.Mark.Listed(0));
@@ -189,7 +189,7 @@ final class Transaction {
 
   /** Returns the state of {@code target}, or null if the run has missed its key. */
   @Nullable ObjectState findPresentState(ReferenceHandle<?> target) {
-    ObjectState state = workingSet.findState(target.getName());
+    ObjectState state = workingSet.findState(target.getObjectName());
     if (state != null && state.getKind() != target.getKind()) {
       throw Handles.createNotFoundException(target, state.getKind());
     }
@@ -211,7 +211,7 @@ final class Transaction {
     }
     ObjectState state =
         procedure == Procedure.CREATE
-            ? workingSet.findState(target.getName())
+            ? workingSet.findState(target.getObjectName())
             : findPresentState(target);
     if (state == null) {
       return guessResult(procedure);

@@ -178,7 +178,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
     }
 
     @Override
-    public ObjectName getName() {
+    public ObjectName getObjectName() {
       return name;
     }
 
