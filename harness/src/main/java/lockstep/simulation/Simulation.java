@@ -23,6 +23,9 @@ public final class Simulation {
   /** Virtual time that each step after the end of the faults may take, with default timeouts. */
   private static final long PROGRESS_TIMEOUT = 30 * SECOND;
 
+  /** The probability that a restore draws its shard count anew. */
+  private static final double RESHARDING_PROBABILITY = 0.6;
+
   /** The probability that a restored cluster runs a whole workload under faults too. */
   private static final double RESTORED_WORKLOAD_PROBABILITY = 0.3;
 
@@ -71,7 +74,9 @@ public final class Simulation {
       Simulation restored =
           new Simulation(
               next,
-              ClusterProfile.drawProfile(next, backup.getShardCount()),
+              next.drawBoolean(RESHARDING_PROBABILITY)
+                  ? ClusterProfile.drawProfile(next)
+                  : ClusterProfile.drawProfile(next, backup.getShardCount()),
               simulation.generation);
       restored.restoreCluster(backup);
       if (next.drawBoolean(RESTORED_WORKLOAD_PROBABILITY)) {

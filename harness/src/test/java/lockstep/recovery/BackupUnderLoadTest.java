@@ -91,7 +91,7 @@ class BackupUnderLoadTest {
     return TestCluster.start(
         options -> {
           if (IS_LARGE) {
-            options.setInProcess(false).setShardCount(64).addJvmOptions("-Xmx4g");
+            options.setInProcess(false).addJvmOptions("-Xmx4g");
           }
           customizer.accept(options);
         });
@@ -168,12 +168,12 @@ class BackupUnderLoadTest {
 
   @Test
   @Timeout(1200)
-  void everyTaskIsEitherPendingOrAppliedAfterARestore() throws Exception {
+  void everyTaskIsEitherPendingOrAppliedAfterARestoreWithAnyShardCount() throws Exception {
     Path file = directory.resolve("dispatch.backup");
     Set<Long> appliedIds = ConcurrentHashMap.newKeySet();
     Set<Long> appliedBeforeBackup;
     long clusterId;
-    try (TestCluster cluster = startCluster(options -> {});
+    try (TestCluster cluster = startCluster(options -> options.setShardCount(64));
         Closeable producerClient = ClojureApi.connect(new ClusterAccess(cluster.getServerList()));
         Closeable workerClient = ClojureApi.connect(new ClusterAccess(cluster.getServerList()))) {
       clusterId = cluster.getStatus().descriptor().clusterId();
@@ -200,9 +200,19 @@ class BackupUnderLoadTest {
       }
     }
     BackupFile backup = BackupFile.verify(file);
-    try (TestCluster restored = startCluster(options -> options.setBackup(backup));
+    for (int shardCount : List.of(64, 16, 256)) {
+      auditRestore(backup, shardCount, clusterId, appliedBeforeBackup);
+    }
+  }
+
+  private void auditRestore(
+      BackupFile backup, int shardCount, long clusterId, Set<Long> appliedBeforeBackup)
+      throws Exception {
+    try (TestCluster restored =
+            startCluster(options -> options.setBackup(backup).setShardCount(shardCount));
         Closeable client = ClojureApi.connect(new ClusterAccess(restored.getServerList()))) {
       assertThat(restored.getStatus().descriptor().clusterId()).isNotEqualTo(clusterId);
+      assertThat(restored.getStatus().descriptor().shardCount()).isEqualTo(shardCount);
       Set<Long> pendingIds = takePendingIds(restored, client);
       assertThat(pendingIds).isNotEmpty().doesNotContainAnyElementsOf(appliedBeforeBackup);
       int putCount = auditState(createProducer(client), pendingIds);

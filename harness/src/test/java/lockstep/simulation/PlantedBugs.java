@@ -446,9 +446,19 @@ final class PlantedBugs {
             ""),
         new PlantedBug(
             "a restore leaves the transactions and sessions of the backup open",
-            "recovery.ClusterRestore",
+            "recovery.RestoredShards",
             "backup.resolver().resolveState(state);",
             ""),
+        new PlantedBug(
+            "a change of the shard count loses the values that workers held",
+            "shard.channel.ChannelImporter",
+            "for (BufferedValue value : queue.returnedValues) {",
+            "for (BufferedValue value : new BufferedValue[0]) {"),
+        new PlantedBug(
+            "a change of the shard count keeps the ids of segments in their blocks",
+            "recovery.RestoredShards",
+            "block.withSegmentId(location.segmentId()).bytes()",
+            "bytes"),
         new PlantedBug(
             "retention ignores the values in a window",
             "shard.topic.Feed",

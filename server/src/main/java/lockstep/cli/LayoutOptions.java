@@ -11,9 +11,9 @@ final class LayoutOptions {
       names = "--shards",
       paramLabel = "N",
       description =
-          "Number of shards, fixed at creation (default: "
+          "Number of shards, which only a restore can change (default: "
               + ClusterLayout.DEFAULT_SHARD_COUNT
-              + ").")
+              + ", or that of the backup).")
   @Nullable Integer shardCount;
 
   @Option(

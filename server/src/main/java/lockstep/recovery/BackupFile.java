@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -61,13 +62,14 @@ public record BackupFile(
     int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      ShardState state = readState(path, shard, shardCount, blocks -> {});
+      ShardState state = readState(path, shard, shardCount, BackupFile::ignoreBlocks);
       version = Math.max(version, state.version);
       resolver.addOutboxes(state);
       heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
       progress.countShard();
     }
-    resolver.collectMovedKeys(shard -> readState(path, shard, shardCount, blocks -> {}));
+    resolver.collectMovedKeys(
+        shard -> readState(path, shard, shardCount, BackupFile::ignoreBlocks));
     LOGGER.info(
         "{} holds cluster {} as of {}",
         path,
@@ -91,7 +93,7 @@ public record BackupFile(
 
   /** Loads the state of {@code shard}, in the current format. */
   public ShardState readState(int shard) throws IOException {
-    return readState(shard, blocks -> {});
+    return readState(shard, BackupFile::ignoreBlocks);
   }
 
   /**
@@ -103,19 +105,25 @@ public record BackupFile(
     return state;
   }
 
-  /** Also passes the blocks of the shard's topics to {@code visitor}. */
-  ShardState readState(int shard, Consumer<List<byte[]>> visitor) throws IOException {
+  private static Consumer<List<byte[]>> ignoreBlocks(ShardState state) {
+    return blocks -> {};
+  }
+
+  /** Passes the state to {@code visitor}, and the blocks of its topics to the result. */
+  ShardState readState(int shard, Function<ShardState, Consumer<List<byte[]>>> visitor)
+      throws IOException {
     return readState(path, shard, shardCount, visitor);
   }
 
   private static ShardState readState(
-      Path path, int shard, int shardCount, Consumer<List<byte[]>> visitor) throws IOException {
+      Path path, int shard, int shardCount, Function<ShardState, Consumer<List<byte[]>>> visitor)
+      throws IOException {
     return readEntry(
         path,
         BackupArchive.getEntryName(shard),
         input -> {
           ShardState state = ShardStateMachineFactory.readState(shard, shardCount, input);
-          BackupBlocks.readBlocks(input, state.topics.createManifest(), visitor);
+          BackupBlocks.readBlocks(input, state.topics.createManifest(), visitor.apply(state));
           return state;
         });
   }

@@ -1,10 +1,10 @@
 package lockstep.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,22 +37,18 @@ public final class ClusterRestore {
    */
   public static ClusterDescriptor restoreCluster(
       ClusterAdmin admin, BackupFile backup, ClusterLayout layout) throws IOException {
-    if (layout.shardCount() != null && layout.shardCount() != backup.shardCount()) {
-      throw new IllegalArgumentException(
-          "the backup has %d shards, which cannot change to %d: omit --shards"
-              .formatted(backup.shardCount(), layout.shardCount()));
-    }
-    ClusterLayout restoredLayout = new ClusterLayout(backup.shardCount(), layout.replicaCount());
     if (admin.hasCluster()) {
       long clusterId = admin.getStatus().descriptor().clusterId();
       if (clusterId == deriveClusterId(clusterId, backup)) {
         LOGGER.warn(
             "The servers were already restored from {}, and keep their writes since then",
             backup.path());
-        return admin.createCluster(restoredLayout);
+        return admin.createCluster(layout);
       }
     }
-    ClusterDescriptor planned = admin.planNewCluster(restoredLayout);
+    int shardCount = requireNonNullElse(layout.shardCount(), backup.shardCount());
+    ClusterDescriptor planned =
+        admin.planNewCluster(new ClusterLayout(shardCount, layout.replicaCount()));
     ClusterDescriptor descriptor =
         new ClusterDescriptor(
             deriveClusterId(planned.clusterId(), backup),
@@ -66,28 +62,22 @@ public final class ClusterRestore {
           "the backup has format version %d, and a server supports at most version %d: upgrade the servers first"
               .formatted(backup.version(), descriptor.version()));
     }
+    RestoredShards shards = new RestoredShards(backup, shardCount);
+    List<Long> heapBytesByShard = shards.measureHeapBytes();
     Map<Integer, AdminConnection> connections = new TreeMap<>();
     try {
       for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
         AdminConnection connection = admin.connect(node.address());
         connections.put(node.nodeId(), connection);
-        long heapBytes = sumHeapBytes(backup, descriptor, node.nodeId());
+        long heapBytes = sumHeapBytes(heapBytesByShard, descriptor, node.nodeId());
         connection.startStep(new RecoveryRequest.CheckCapacity(heapBytes), STEP_TIMEOUT).await();
       }
       // In the order of node ids, like a creation, which the first server therefore refuses.
       for (AdminConnection connection : connections.values()) {
         connection.startStep(new RecoveryRequest.BeginRestore(descriptor), STEP_TIMEOUT).await();
       }
-      Progress progress = new Progress("Restored", backup.shardCount());
-      for (int shard = 0; shard < backup.shardCount(); shard++) {
-        List<AdminConnection> replicas =
-            Placement.getInitialMembership(descriptor, shard).members().stream()
-                .map(member -> requireNonNull(connections.get(member.nodeId())))
-                .toList();
-        ShardState state = uploadBlocks(backup, shard, replicas, progress);
-        backup.resolver().resolveState(state);
-        uploadState(state, replicas, progress);
-      }
+      shards.readShards(
+          new Uploader(descriptor, connections, new Progress("Restored", shardCount)));
     } finally {
       connections.values().forEach(AdminConnection::close);
     }
@@ -104,47 +94,43 @@ public final class ClusterRestore {
     return (randomId & 0xFFFF_FFFF_0000_0000L) | Integer.toUnsignedLong(backup.fingerprint()) | 1;
   }
 
-  private static long sumHeapBytes(BackupFile backup, ClusterDescriptor descriptor, int nodeId) {
-    return IntStream.range(0, backup.shardCount())
+  private static long sumHeapBytes(
+      List<Long> heapBytesByShard, ClusterDescriptor descriptor, int nodeId) {
+    return IntStream.range(0, descriptor.shardCount())
         .filter(
             shard ->
                 Placement.getInitialMembership(descriptor, shard).findMemberOnNode(nodeId) != null)
-        .mapToLong(backup.heapBytesByShard()::get)
+        .mapToLong(heapBytesByShard::get)
         .sum();
   }
 
-  /** Uploads the blocks of the topics of {@code shard}, and returns its state. */
-  private static ShardState uploadBlocks(
-      BackupFile backup, int shard, List<AdminConnection> replicas, Progress progress)
-      throws IOException {
-    try {
-      return backup.readState(
-          shard,
-          blocks -> {
-            RecoveryRequest upload = new RecoveryRequest.UploadBlocks(shard, blocks);
-            try {
-              AdminConnection.runStep(replicas, connection -> upload, STEP_TIMEOUT);
-            } catch (IOException failure) {
-              // The file would otherwise be reported as the cause.
-              throw new UncheckedIOException(failure);
-            }
-            blocks.forEach(block -> progress.countBytes(block.length));
-          });
-    } catch (UncheckedIOException failure) {
-      throw failure.getCause();
+  private record Uploader(
+      ClusterDescriptor descriptor, Map<Integer, AdminConnection> connections, Progress progress)
+      implements RestoredShards.Receiver {
+    @Override
+    public void acceptBlocks(int shard, List<byte[]> blocks) throws IOException {
+      sendToReplicas(shard, new RecoveryRequest.UploadBlocks(shard, blocks));
+      blocks.forEach(block -> progress.countBytes(block.length));
     }
-  }
 
-  private static void uploadState(
-      ShardState state, List<AdminConnection> replicas, Progress progress) throws IOException {
-    InputStream input = state.captureSnapshot().openStream();
-    byte[] data;
-    do {
-      data = input.readNBytes(CHUNK_BYTES);
-      RecoveryRequest upload = new RecoveryRequest.Upload(state.shard, data);
+    @Override
+    public void acceptState(ShardState state) throws IOException {
+      InputStream input = state.captureSnapshot().openStream();
+      byte[] data;
+      do {
+        data = input.readNBytes(CHUNK_BYTES);
+        sendToReplicas(state.shard, new RecoveryRequest.Upload(state.shard, data));
+        progress.countBytes(data.length);
+      } while (data.length > 0);
+      progress.countShard();
+    }
+
+    private void sendToReplicas(int shard, RecoveryRequest upload) throws IOException {
+      List<AdminConnection> replicas =
+          Placement.getInitialMembership(descriptor, shard).members().stream()
+              .map(member -> requireNonNull(connections.get(member.nodeId())))
+              .toList();
       AdminConnection.runStep(replicas, connection -> upload, STEP_TIMEOUT);
-      progress.countBytes(data.length);
-    } while (data.length > 0);
-    progress.countShard();
+    }
   }
 }

@@ -77,6 +77,12 @@ public record TopicBlock(
       return getPosition() + bytes.length;
     }
 
+    /** Returns this block at the same position of segment {@code segmentId}. */
+    public Encoded withSegmentId(long segmentId) {
+      ByteBuffer copy = ByteBuffer.wrap(bytes.clone()).putLong(SEGMENT_OFFSET, segmentId);
+      return new Encoded(copy.putInt(0, computeChecksum(copy.array())).array());
+    }
+
     public TopicBlock decode() {
       ByteBuffer buffer = ByteBuffer.wrap(bytes).position(POSITION_OFFSET + Integer.BYTES);
       long firstOffset = buffer.getLong();

@@ -37,6 +37,8 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class BackupCommandTest {
@@ -78,24 +80,27 @@ class BackupCommandTest {
     }
   }
 
-  @Test
-  void restoreRefusesDamageAndSurvivesInterruption() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 5})
+  void restoreRefusesDamageAndSurvivesInterruption(int shardCount) throws IOException {
     Path file = writeSampleBackup();
     try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(4))) {
       emptyServers(cluster);
       String servers = cluster.getServerList();
       checkDamagedFiles(file, servers);
-      runCommand("init", "--servers", servers, "--restore", file, "--shards", 9)
-          .assertFailure(2, "the backup has 8 shards");
 
       interruptRestore(cluster);
       restartServers(cluster);
       runCommand("status", "--servers", servers).assertFailure(1, "no cluster yet");
       runCommand("init", "--servers", servers).assertFailure(1, "incomplete restore");
 
-      runCommand("init", "--servers", servers, "--restore", file).requireOutput();
+      runCommand("init", "--servers", servers, "--restore", file, "--shards", shardCount)
+          .requireOutput();
       ClusterDescriptor restored = cluster.getStatus().descriptor();
+      assertThat(restored.shardCount()).isEqualTo(shardCount);
       runCommand("init", "--servers", servers, "--restore", file).requireOutput();
+      runCommand("init", "--servers", servers, "--restore", file, "--shards", 9)
+          .assertFailure(1, "cannot change to 9");
       assertThat(cluster.getStatus().descriptor()).isEqualTo(restored);
       cluster.kill(3);
       FileTrees.deleteRecursively(cluster.getDataDirectory(3));
@@ -122,6 +127,8 @@ class BackupCommandTest {
       emptyServers(cluster);
       runCommand("init", "--servers", cluster.getServerList(), "--restore", file)
           .assertFailure(1, "max-state-size is 2 MiB");
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file, "--shards", 3)
+          .assertFailure(1, "max-state-size is 2 MiB");
       runCommand("init", "--servers", cluster.getServerList()).requireOutput();
     }
   }
@@ -129,10 +136,18 @@ class BackupCommandTest {
   @Test
   void localRestoreThatFailedBeforeItsUploadIsNotAnEmptyCluster() throws IOException {
     BackupFile backup = BackupFile.verify(writeSampleBackup());
+    BackupFile newerBackup =
+        new BackupFile(
+            backup.path(),
+            backup.shardCount(),
+            backup.fingerprint(),
+            Integer.MAX_VALUE,
+            backup.resolver(),
+            backup.heapBytesByShard());
     Supplier<LocalClusterOptions> options =
         () -> new LocalClusterOptions(directory.resolve("dev")).setInProcess(true).setNodeCount(1);
-    assertThatThrownBy(() -> LocalCluster.start(options.get().setBackup(backup).setShardCount(9)))
-        .hasMessageContaining("the backup has 8 shards");
+    assertThatThrownBy(() -> LocalCluster.start(options.get().setBackup(newerBackup)))
+        .hasMessageContaining("upgrade the servers first");
     assertThatThrownBy(() -> LocalCluster.start(options.get()))
         .hasMessageContaining("incomplete restore");
     LocalCluster.start(options.get().setBackup(backup)).close();

@@ -134,9 +134,12 @@ class FormatFixtureTest {
   void restoresBackup(int formatVersion) throws IOException {
     extractFixture(formatVersion);
     BackupFile backup = BackupFile.verify(directory.resolve(FormatFixture.BACKUP_NAME));
-    try (TestCluster cluster =
-        TestCluster.start(options -> options.setLayout(ClusterLayout.DEFAULTS).setBackup(backup))) {
-      SampleClient.checkData(cluster);
+    for (ClusterLayout layout :
+        List.of(ClusterLayout.DEFAULTS, new ClusterLayout(backup.shardCount() + 1, null))) {
+      try (TestCluster cluster =
+          TestCluster.start(options -> options.setLayout(layout).setBackup(backup))) {
+        SampleClient.checkData(cluster);
+      }
     }
   }
 

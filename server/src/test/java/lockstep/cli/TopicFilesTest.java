@@ -42,6 +42,8 @@ import lockstep.recovery.BackupFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files of topics on real servers, through the Java API. */
 @Timeout(300)
@@ -158,6 +160,36 @@ class TopicFilesTest {
         rebuildServer(cluster, nodeId);
       }
       assertEvents(openTopic(client).subscribe("stopped", StartPosition.LATEST), 1300);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void subscriptionsKeepTheirPositionsWithAnotherShardCount(int shardCount) throws Exception {
+    Path backup = directory.resolve("resharded.backup");
+    try (LocalCluster cluster = LocalCluster.start(createOptions("original"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> current = openTopic(client).subscribe("current");
+      RemoteChannel<String> holding = openTopic(client).subscribe("holding");
+      putEvents(openTopic(client), 0, 1000);
+      assertEvents(current, 1000);
+      assertThat(holding.takeBatch(10, Duration.ofMinutes(1))).isNotEmpty();
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", backup)
+          .requireOutput();
+    }
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions("restored")
+                    .setShardCount(shardCount)
+                    .setBackup(BackupFile.verify(backup)));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteTopic<String> topic = openTopic(client);
+      assertThat(topic.getPartitionCount()).isEqualTo(2);
+      putEvents(topic, 1000, 1100);
+      rebuildServer(cluster, 0);
+      assertThat(topic.subscribe("current").getStatistics().bufferedCount()).isEqualTo(100);
+      assertEvents(topic.subscribe("holding", StartPosition.LATEST), 1100);
+      assertEvents(topic.subscribe("new"), 1100);
     }
   }
 

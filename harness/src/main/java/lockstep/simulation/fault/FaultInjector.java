@@ -48,7 +48,8 @@ public final class FaultInjector {
 
   /** Creates the cluster from {@code backup} under faults, and then ends them all. */
   public void restoreWithFaults(BackupFile backup) {
-    ClusterLayout layout = new ClusterLayout(null, context.cluster.getProfile().replicaCount());
+    ClusterProfile profile = context.cluster.getProfile();
+    ClusterLayout layout = new ClusterLayout(profile.shardCount(), profile.replicaCount());
     commands.runCommand(
         "init --restore",
         mix.selectServerFaults(FaultMix.Impact.RESTART),

@@ -55,8 +55,10 @@ public final class ArrivalTimes {
     int lastIndex = 0;
     for (Range next : List.copyOf(ranges.subList(1, ranges.size()))) {
       Range last = ranges.get(lastIndex);
-      if (next.endMillis - last.startMillis
-          <= (nowMillis - next.endMillis) / AGE_PER_RANGE_LENGTH) {
+      // After a change of the shard count, times start again with each former shard.
+      if (next.startMillis >= last.startMillis
+          && next.endMillis - last.startMillis
+              <= (nowMillis - next.endMillis) / AGE_PER_RANGE_LENGTH) {
         ranges.set(lastIndex, new Range(last.firstId, last.startMillis, next.endMillis));
       } else {
         ranges.set(++lastIndex, next);

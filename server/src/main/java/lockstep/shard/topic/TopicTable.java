@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The descriptors, partitions and feeds of the topics on a shard. */
 public final class TopicTable implements PutTargets {
+  /** The most partitions on one shard, and the most descriptors. */
+  public static final int MAX_PARTITIONS = 1024;
+
   /**
    * The tails of a shard hold about this many full blocks: with more partitions they are smaller.
    */
@@ -166,12 +169,16 @@ public final class TopicTable implements PutTargets {
       int blockBytes = computeBlockBytes(partition.layout);
       while (partition.log.tailBytes >= blockBytes) {
         TopicBlock block =
-            partition.log.sealBlock(blockBytes, partition.layout, () -> ++lastSegmentId);
+            partition.log.sealBlock(blockBytes, partition.layout, this::takeSegmentId);
         partition.feeds.forEach(feed -> feed.handleSealed(block));
         sealedBlocks.add(block);
       }
     }
     unstampedPartitions.clear();
+  }
+
+  long takeSegmentId() {
+    return ++lastSegmentId;
   }
 
   /** Returns the size that the values of a block reach with the one that completes it. */
@@ -286,15 +293,17 @@ public final class TopicTable implements PutTargets {
     for (DescriptorImage image : snapshot.readAll(DESCRIPTOR_CODEC)) {
       descriptors.put(image.name(), image.settings());
     }
-    for (Partition.Image image : snapshot.readAll(PARTITION_CODEC)) {
-      Partition partition =
-          new Partition(image.name(), image.id(), image.settings(), image.layout());
-      partitions.put(image.name(), partition);
-      partition.log.restore(image.log());
-      image.feeds().forEach(feed -> getOrAddFeed(feed.name()).restore(feed));
-      if (partition.log.tailMillis.size() < partition.log.tail.size()) {
-        unstampedPartitions.add(partition);
-      }
+    snapshot.readAll(PARTITION_CODEC).forEach(this::restorePartition);
+  }
+
+  /** Adds the partition of {@code image}, whose windows exist. */
+  void restorePartition(Partition.Image image) {
+    Partition partition = new Partition(image.name(), image.id(), image.settings(), image.layout());
+    partitions.put(image.name(), partition);
+    partition.log.restore(image.log());
+    image.feeds().forEach(feed -> getOrAddFeed(feed.name()).restore(feed));
+    if (partition.log.tailMillis.size() < partition.log.tail.size()) {
+      unstampedPartitions.add(partition);
     }
   }
 }

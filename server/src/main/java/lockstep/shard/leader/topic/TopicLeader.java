@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopicLeader {
   private static final int MAX_SUBSCRIPTIONS = 64;
 
-  /** The most partitions on one shard, and the most descriptors. */
-  private static final int MAX_SHARD_PARTITIONS = 1024;
-
   private static final int TICKS_PER_CHECK = 4;
   private static final Result DONE = new Result.Done();
 
@@ -195,7 +192,7 @@ public final class TopicLeader {
   /** Returns {@code creation}, unless the shard has no room for more than {@code existingCount}. */
   private Answer admitCreation(int existingCount, Answer creation) {
     ResourcePressure pressure = term.findPressure();
-    if (existingCount >= MAX_SHARD_PARTITIONS) {
+    if (existingCount >= TopicTable.MAX_PARTITIONS) {
       return fail(
           FailureKind.LIMIT_EXCEEDED,
           "shard %d already has %d topics or partitions; delete a topic, or use fewer :partitions"
