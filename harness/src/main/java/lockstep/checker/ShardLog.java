@@ -38,6 +38,14 @@ public record ShardLog(int shard, int shardCount, byte @Nullable [] seed, List<S
     }
   }
 
+  /** The deletion of a damaged segment of a topic by a forced recovery. */
+  public record DroppedSegment(long segmentId) implements Step {
+    @Override
+    public void applyTo(ShardState state) {
+      state.topics.dropSegment(segmentId);
+    }
+  }
+
   /** Returns the state before the first step. */
   ShardState createFirstState() {
     return seed == null ? new ShardState(shard, shardCount) : readState(seed);

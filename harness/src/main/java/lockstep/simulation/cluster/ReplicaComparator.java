@@ -1,5 +1,6 @@
 package lockstep.simulation.cluster;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ final class ReplicaComparator {
 
   private record Report(long hash, String source) {}
 
-  /** A log entry or, if {@code entry} is null, the start of {@code epoch}. */
-  private record Change(long previousHash, byte @Nullable [] entry, int epoch) {}
+  /** A log entry or, if {@code entry} is null, {@code step}. */
+  private record Change(long previousHash, byte @Nullable [] entry, ShardLog.@Nullable Step step) {}
 
   final LeaderActivity leaderActivity = new LeaderActivity();
   final RandomMoves randomMoves;
@@ -35,12 +36,13 @@ final class ReplicaComparator {
   }
 
   void recordEntry(int shard, LogPosition previous, byte[] entry, LogPosition next) {
-    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), entry, 0));
+    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), entry, null));
     lastIndexesByShard.merge(shard, next.index(), Math::max);
   }
 
-  void recordEpochStart(LogPosition previous, int epoch, LogPosition next) {
-    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), null, epoch));
+  /** Records a change of the state outside the log. */
+  void recordStep(LogPosition previous, ShardLog.Step step, LogPosition next) {
+    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), null, step));
   }
 
   /** Returns the position of {@code snapshot}, which a restore has made a shard's first state. */
@@ -63,7 +65,7 @@ final class ReplicaComparator {
     for (Change change : changes) {
       byte[] entry = change.entry();
       if (entry == null) {
-        steps.add(new ShardLog.EpochStart(change.epoch()));
+        steps.add(Objects.requireNonNull(change.step()));
         continue;
       }
       for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {

@@ -3,6 +3,7 @@ package lockstep.simulation.fault;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +38,7 @@ final class DiskFaults {
   private final NetworkFaults networkFaults;
   private final Scheduler scheduler;
   private final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
+  private final Set<SimulatedServer> serversWithTopicDamage = new HashSet<>();
   private final Map<SimulatedServer, List<SimulatedDisk.Image>> images = new HashMap<>();
   private final long observationDuration;
   private long lastDamageTime;
@@ -338,9 +340,18 @@ final class DiskFaults {
     }
     String stopKind = context.stopServerAtRandom(server);
     recordDamage(server);
-    context.recordServerFault(duration, stopKind, damage.apply(server), server);
+    String description = damage.apply(server);
+    if (description.contains(" topic-")) {
+      serversWithTopicDamage.add(server);
+    }
+    context.recordServerFault(duration, stopKind, description, server);
     context.scheduleUndo(duration, server::endOutage);
     return true;
+  }
+
+  /** Such damage can outlast a healthy status, because only a read or the scrub finds it. */
+  boolean hasHadTopicDamage(SimulatedServer server) {
+    return serversWithTopicDamage.contains(server);
   }
 
   /** Counts {@code server} as damaged until the cluster has repaired it. */

@@ -71,6 +71,9 @@ final class ForcedRecoveryFault {
       case 2 -> moveDisksWithoutAdoption();
       default -> loseMajorityWithWrites();
     }
+    if (scenario != 0 && survivors.stream().anyMatch(diskFaults::hasHadTopicDamage)) {
+      context.workload.allowTopicGaps();
+    }
     commands.runCommand("force", faults, this::forceShards);
 
     // Those that return with their disks must not form a majority.

@@ -17,6 +17,9 @@ final class HistoryRecorder {
   /** Whether a forced recovery may have lost acknowledged writes, and parts of transactions. */
   boolean allowsLostWrites;
 
+  /** Whether a forced recovery may have lost values of topics, for that or any other reason. */
+  boolean allowsTopicGaps;
+
   /** Whether a forced recovery may have lost the result of a transaction whose session goes on. */
   boolean allowsUnknownOutcomes;
 

@@ -69,6 +69,12 @@ public final class SimulatedWorkload {
   public void allowLostWrites() {
     checkHistory();
     history.allowsLostWrites = true;
+    allowTopicGaps();
+  }
+
+  /** A forced recovery drops a damaged file of a topic from the copy that it continues. */
+  public void allowTopicGaps() {
+    history.allowsTopicGaps = true;
     stopBackups();
   }
 

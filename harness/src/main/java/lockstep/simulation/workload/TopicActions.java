@@ -257,7 +257,7 @@ final class TopicActions {
     if (failure.kind() != RequestFailure.Kind.LAGGED) {
       return;
     } else if (topic.settings.maxBytes() == TopicSettings.UNLIMITED_BYTES
-        && !context.history.allowsLostWrites) {
+        && !context.history.allowsTopicGaps) {
       throw new ViolationException("topic", subscription.name() + " lags without a size limit");
     }
     subscription.history().missedCount =

@@ -149,7 +149,7 @@ final class TopicWorkload {
    */
   void finishTopics(SimulatedClient client) {
     waitForOperations();
-    boolean isChecked = !client.context.history.allowsLostWrites;
+    boolean isChecked = !client.context.history.allowsTopicGaps;
     for (Source source : sources) {
       drainSharedSource(client, source, isChecked);
     }
