@@ -91,6 +91,12 @@ final class ComparisonOptions {
   Path natsServerProgram = Path.of("/usr/sbin/nats-server");
 
   @Option(
+      names = "--nats-streams",
+      paramLabel = "N",
+      description = "The streams that share the values of the row topic (default 3).")
+  int natsStreamCount = 3;
+
+  @Option(
       names = "--postgres-bin",
       paramLabel = "DIR",
       description = "Has initdb, postgres and pg_ctl (default: /usr/lib/postgresql/15/bin).")
@@ -117,6 +123,7 @@ final class ComparisonOptions {
   /** Throws {@link IllegalArgumentException} if an option is invalid or a program is missing. */
   void validate() {
     requireOption(roundCount >= 1, "--rounds must be at least 1");
+    requireOption(natsStreamCount >= 1, "--nats-streams must be at least 1");
     requireOption(durationS >= 1, "--duration-s must be at least 1");
     requireOption(
         warmupS >= 0 && (nativeWarmupS == null || nativeWarmupS >= 0),
@@ -173,6 +180,7 @@ final class ComparisonOptions {
         workDirectory.toAbsolutePath().toString(),
         keepsFiles,
         natsServerProgram.toAbsolutePath().toString(),
+        natsStreamCount,
         new RunSettings.Postgres(
             postgresDirectory.toAbsolutePath().toString(),
             postgresConnectionCount,

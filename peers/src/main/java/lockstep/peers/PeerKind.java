@@ -30,7 +30,7 @@ enum PeerKind {
     return switch (row) {
       case HOT_COUNTER, LATENCY -> List.of(RATIS, SOFAJRAFT, HAZELCAST_UNSYNCED);
       case ZIPF -> List.of(SOFAJRAFT, RATIS, HAZELCAST_UNSYNCED);
-      case CHANNEL -> List.of(NATS_UNSYNCED, NATS_SYNCED);
+      case CHANNEL, TOPIC -> List.of(NATS_UNSYNCED, NATS_SYNCED);
       case FAILOVER, FREEZE -> List.of(RATIS, SOFAJRAFT);
       case DISPATCH, HUB -> List.of(POSTGRES_BATCHED, POSTGRES_UNBATCHED);
     };

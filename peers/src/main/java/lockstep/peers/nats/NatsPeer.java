@@ -2,6 +2,12 @@ package lockstep.peers.nats;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import lockstep.peers.run.Row;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashMap;
+import java.util.ArrayList;
+import io.nats.client.api.ClusterInfo;
+import io.nats.client.JetStreamManagement;
 import io.nats.client.Connection;
 import io.nats.client.ConsumeOptions;
 import io.nats.client.ErrorListener;
@@ -16,7 +22,6 @@ import io.nats.client.api.ConsumerConfiguration;
 import io.nats.client.api.RetentionPolicy;
 import io.nats.client.api.StorageType;
 import io.nats.client.api.StreamConfiguration;
-import io.nats.client.api.StreamState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,29 +38,47 @@ import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
 /**
- * A JetStream work queue with three replicas. An operation is a put, a take and a confirmed ack.
+ * JetStream with three replicas: a work queue, or the streams of a topic with three consumers each.
+ * An operation is a put, and a take and a confirmed ack by each consumer.
  */
-@SuppressWarnings("NullAway.Init") // Initialized by start.
 public final class NatsPeer implements ComparedSystem {
-  private static final String STREAM = "tasks";
+  private static final int SUBSCRIPTION_COUNT = 3;
   private static final int MESSAGE_BYTES = 200;
   private static final byte[] ACK = "+ACK".getBytes(US_ASCII);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A stream, and the client that is connected to its leader. */
+  private record Stream(String name, Connection producer, JetStream jetStream) {}
+
+  /** A message that some consumers have not acknowledged. */
+  private static final class PendingMessage extends CompletableFuture<Boolean> {
+    /** One bit for each consumer. */
+    final AtomicInteger receiverBits = new AtomicInteger();
+
+    final AtomicInteger acknowledgedCount = new AtomicInteger();
+  }
+
   private final Servers servers;
   private final String program;
   private final boolean isSynced;
-  private final Map<Long, CompletableFuture<Message>> acknowledgements = new ConcurrentHashMap<>();
+  private final boolean isTopic;
+  private final int streamCount;
+  private final int consumerCount;
+  private final Map<Long, PendingMessage> pendingMessages = new ConcurrentHashMap<>();
   private final Violations violations = new Violations();
-  private Connection producer;
-  private Connection worker;
-  private JetStream jetStream;
+  private final List<Stream> streams = new ArrayList<>();
+
+  /** By the name of a client and that of a server. */
+  private final Map<List<String>, Connection> connections = new HashMap<>();
 
   public NatsPeer(Servers servers, RunSettings settings, boolean isSynced) {
     this.servers = servers;
     program = settings.natsServerProgram();
     this.isSynced = isSynced;
+    isTopic = settings.row() == Row.TOPIC;
+    streamCount = isTopic ? settings.natsStreamCount() : 1;
+    consumerCount = isTopic ? SUBSCRIPTION_COUNT : 1;
   }
 
   @Override
@@ -64,39 +87,57 @@ public final class NatsPeer implements ComparedSystem {
     for (int node = 0; node < Servers.SERVER_COUNT; node++) {
       servers.startNode(node, List.of(program, "-c", writeConfiguration(node, ports).toString()));
     }
-    Connection administrator = connect(ports.get(0));
-    JetStreamOptions setupOptions =
-        JetStreamOptions.builder().requestTimeout(SETUP_TIMEOUT).build();
+    JetStreamManagement management =
+        connect(ports.get(0))
+            .jetStreamManagement(JetStreamOptions.builder().requestTimeout(SETUP_TIMEOUT).build());
+    for (int index = 0; index < streamCount; index++) {
+      Stream stream = createStream("stream-" + index, management, ports);
+      streams.add(stream);
+      for (int consumerIndex = 0; consumerIndex < consumerCount; consumerIndex++) {
+        startConsumer(stream.name(), consumerIndex, management, ports);
+      }
+    }
+  }
+
+  private Stream createStream(String name, JetStreamManagement management, List<Integer> ports)
+      throws Exception {
     StreamConfiguration stream =
         StreamConfiguration.builder()
-            .name(STREAM)
-            .subjects(STREAM)
+            .name(name)
+            .subjects(name)
             .replicas(Servers.SERVER_COUNT)
             .storageType(StorageType.File)
-            .retentionPolicy(RetentionPolicy.WorkQueue)
+            .retentionPolicy(isTopic ? RetentionPolicy.Limits : RetentionPolicy.WorkQueue)
             .build();
+    Connection producer =
+        servers.retryDuringStart(
+            () -> connectToLeader("producer", management.addStream(stream).getClusterInfo(), ports));
+    return new Stream(
+        name,
+        producer,
+        producer.jetStream(JetStreamOptions.builder().requestTimeout(REQUEST_TIMEOUT).build()));
+  }
+
+  private void startConsumer(
+      String stream, int index, JetStreamManagement management, List<Integer> ports)
+      throws Exception {
+    String name = "worker-" + index;
     ConsumerConfiguration consumer =
         ConsumerConfiguration.builder()
-            .durable("worker")
+            .durable(name)
             .ackPolicy(AckPolicy.Explicit)
             .maxAckPending(20_000)
             .build();
-    var management = administrator.jetStreamManagement(setupOptions);
-    // Each client connects to the leader that serves it, which saves a hop.
-    producer =
-        servers.retryDuringStart(
-            () -> connectTo(management.addStream(stream).getClusterInfo().getLeader(), ports));
-    worker =
+    Connection worker =
         servers.retryDuringStart(
             () ->
-                connectTo(
-                    management.addOrUpdateConsumer(STREAM, consumer).getClusterInfo().getLeader(),
-                    ports));
-    jetStream =
-        producer.jetStream(JetStreamOptions.builder().requestTimeout(REQUEST_TIMEOUT).build());
+                connectToLeader(
+                    name, management.addOrUpdateConsumer(stream, consumer).getClusterInfo(), ports));
     worker
-        .getConsumerContext(STREAM, consumer.getDurable())
-        .consume(ConsumeOptions.builder().batchSize(4096).build(), this::handleMessage);
+        .getConsumerContext(stream, name)
+        .consume(
+            ConsumeOptions.builder().batchSize(4096).build(),
+            message -> handleMessage(worker, index, message));
   }
 
   private Path writeConfiguration(int node, List<Integer> ports) throws IOException {
@@ -124,8 +165,16 @@ public final class NatsPeer implements ComparedSystem {
     return "nats://" + Servers.HOST + ":" + port;
   }
 
-  private Connection connectTo(String serverName, List<Integer> ports) throws Exception {
-    return connect(ports.get(Integer.parseInt(serverName)));
+  /** Each client connects to the leader that serves it, which saves a hop. */
+  private Connection connectToLeader(String client, ClusterInfo cluster, List<Integer> ports)
+      throws Exception {
+    List<String> key = List.of(client, cluster.getLeader());
+    Connection connection = connections.get(key);
+    if (connection == null) {
+      connection = connect(ports.get(Integer.parseInt(cluster.getLeader())));
+      connections.put(key, connection);
+    }
+    return connection;
   }
 
   private Connection connect(int port) throws Exception {
@@ -140,10 +189,11 @@ public final class NatsPeer implements ComparedSystem {
     return servers.retryDuringStart(() -> Nats.connect(options));
   }
 
-  private void handleMessage(Message message) {
+  private void handleMessage(Connection worker, int consumerIndex, Message message) {
     long index = ByteBuffer.wrap(message.getData()).getLong();
-    CompletableFuture<Message> acknowledgement = acknowledgements.remove(index);
-    if (acknowledgement == null) {
+    PendingMessage pending = pendingMessages.get(index);
+    int bit = 1 << consumerIndex;
+    if (pending == null || (pending.receiverBits.getAndUpdate(bits -> bits | bit) & bit) != 0) {
       violations.add("message %d was delivered twice", index);
       return;
     }
@@ -152,30 +202,38 @@ public final class NatsPeer implements ComparedSystem {
             .requestWithTimeout(message.getReplyTo(), ACK, REQUEST_TIMEOUT)
             .whenComplete(
                 (reply, failure) -> {
-                  if (failure == null) {
-                    acknowledgement.complete(reply);
-                  } else {
-                    acknowledgement.completeExceptionally(failure);
+                  if (failure != null) {
+                    pending.completeExceptionally(failure);
+                  } else if (pending.acknowledgedCount.incrementAndGet() == consumerCount) {
+                    pendingMessages.remove(index);
+                    pending.complete(true);
                   }
                 });
   }
 
-  /** The message id makes the stream deduplicate puts, as a Lockstep channel does. */
+  /** The message id makes the stream deduplicate puts, as Lockstep does. */
   @Override
   public CompletableFuture<?> startOperation(int caller, long index) {
-    CompletableFuture<Message> acknowledgement = new CompletableFuture<>();
-    acknowledgements.put(index, acknowledgement);
+    PendingMessage pending = new PendingMessage();
+    pendingMessages.put(index, pending);
     byte[] payload = ByteBuffer.allocate(MESSAGE_BYTES).putLong(index).array();
-    return jetStream
-        .publishAsync(STREAM, payload, PublishOptions.builder().messageId("m" + index).build())
-        .thenCompose(stored -> acknowledgement);
+    Stream stream = streams.get((int) (index % streamCount));
+    return stream
+        .jetStream()
+        .publishAsync(
+            stream.name(), payload, PublishOptions.builder().messageId("m" + index).build())
+        .thenCompose(stored -> pending);
   }
 
   @Override
   public String audit(long successCount) throws Exception {
-    StreamState state = producer.jetStreamManagement().getStreamInfo(STREAM).getStreamState();
-    if (state.getLastSequence() != successCount) {
-      violations.add("the stream stored %d messages of %d", state.getLastSequence(), successCount);
+    long storedCount = 0;
+    for (Stream stream : streams) {
+      JetStreamManagement management = stream.producer().jetStreamManagement();
+      storedCount += management.getStreamInfo(stream.name()).getStreamState().getLastSequence();
+    }
+    if (storedCount != successCount) {
+      violations.add("the streams stored %d messages of %d", storedCount, successCount);
     }
     return violations.describe();
   }

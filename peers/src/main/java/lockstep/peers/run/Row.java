@@ -9,6 +9,7 @@ public enum Row {
   ZIPF(Metric.THROUGHPUT, 1024, "zipf"),
   LATENCY(Metric.MEDIAN_LATENCY, 1, "hot-counter"),
   CHANNEL(Metric.THROUGHPUT, 1024, "channel"),
+  TOPIC(Metric.THROUGHPUT, 8192, "topic"),
   FAILOVER(Metric.LONGEST_GAP, 64, "hot-counter", "--kill-server-at", "" + Row.FAULT_TIME_S),
   FREEZE(Metric.LONGEST_GAP, 64, "hot-counter", "--freeze-server-at", "" + Row.FAULT_TIME_S),
   DISPATCH(Metric.THROUGHPUT, 4096, "dispatch"),

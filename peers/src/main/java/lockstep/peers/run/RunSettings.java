@@ -22,6 +22,7 @@ public record RunSettings(
     String workDirectory,
     boolean keepsFiles,
     String natsServerProgram,
+    int natsStreamCount,
     Postgres postgres) {
   /**
    * The location and tuning of PostgreSQL.

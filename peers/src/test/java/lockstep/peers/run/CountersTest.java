@@ -18,7 +18,7 @@ class CountersTest {
           List.of(),
           "",
           false,
-          "",
+          "", 1,
           new RunSettings.Postgres("", 0, 0, Map.of()));
 
   @Test
