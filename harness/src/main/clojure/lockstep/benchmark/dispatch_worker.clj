@@ -8,7 +8,7 @@
             [lockstep.core :as ls])
   (:import (java.util.concurrent CompletableFuture)
            (java.util.function BiConsumer)
-           (lockstep.benchmark.dispatch AttemptLog DispatchSettings)
+           (lockstep.benchmark.dispatch AttemptLog DispatchSettings DispatchWorkload)
            (lockstep.benchmark.measurement RunClock)))
 
 (set! *warn-on-reflection* true)
@@ -29,8 +29,9 @@
 
 (defn- create-publishing-dispatch
   "Returns `dispatch/dispatch!` with a put on a topic, whose only subscription is stopped."
-  [client prefix event-key]
-  (let [events (doto (lsa/topic client (str prefix "events")) (lsa/subscribe "export"))]
+  [client channel-name event-key]
+  (let [events (doto (DispatchWorkload/openEventTopic client channel-name)
+                 (lsa/subscribe DispatchWorkload/EVENT_SUBSCRIPTION))]
     (fn [tasks task parcel-value]
       (let [charge (dispatch/calculate-charge parcel-value task)]
         (case (str event-key)
@@ -45,10 +46,10 @@
                                   {:key (:serial @(:parcel task))})
                         driver)))))))
 
-(defn- select-dispatch-function [client prefix ^DispatchSettings settings]
+(defn- select-dispatch-function [client channel-name ^DispatchSettings settings]
   (cond-> (case (str (.mode settings))
             "TRANSACTION" (if-let [event-key (.eventKey (.mix settings))]
-                            (create-publishing-dispatch client prefix event-key)
+                            (create-publishing-dispatch client channel-name event-key)
                             dispatch/dispatch!)
             "STEPS" steps/dispatch!)
     (.plantedDefect settings) (plant-defect (.plantedDefect settings))))
@@ -78,8 +79,8 @@
   (when (some #(= :lockstep/unavailable (:type (ex-data %))) [failure (ex-cause failure)])
     (.recordRefusal log attempt)))
 
-(defn- create-blocking-handler [client prefix tasks counter ^DispatchSettings settings ^AttemptLog log]
-  (let [dispatch! (select-dispatch-function client prefix settings)]
+(defn- create-blocking-handler [client channel-name tasks counter ^DispatchSettings settings ^AttemptLog log]
+  (let [dispatch! (select-dispatch-function client channel-name settings)]
     (fn [task]
       (let [attempt (.recordStart log (:id task) (RunClock/readEpochMicros))
             _ (sleep-and-record log attempt (.handlerMillis settings))
@@ -119,6 +120,6 @@
     (lsa/consume tasks
                  (if (= "ASYNC" (str (.mode settings)))
                    (create-async-handler tasks counter log)
-                   (create-blocking-handler client prefix tasks counter settings log))
+                   (create-blocking-handler client channel-name tasks counter settings log))
                  {:concurrency (.concurrency settings)
                   :thread-factory virtual-thread-factory})))

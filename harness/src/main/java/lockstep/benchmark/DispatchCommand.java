@@ -8,6 +8,7 @@ import java.util.Objects;
 import lockstep.benchmark.dispatch.DispatchSettings;
 import lockstep.benchmark.dispatch.DispatchWorkload;
 import lockstep.benchmark.floor.NetworkFloor;
+import lockstep.benchmark.operation.BacklogWorkload;
 import lockstep.benchmark.workload.LoadSettings;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
@@ -86,6 +87,12 @@ final class DispatchCommand extends WorkloadCommand {
           "captured or computed: each transaction puts an event with such a key on a topic.")
   DispatchSettings.@Nullable EventKey eventKey;
 
+  @Option(
+      names = "--backlog-mib",
+      paramLabel = "N",
+      description = "Also publish this much on a topic with a stopped subscription, and catch up.")
+  @Nullable Integer backlogMib;
+
   @Option(names = "--plant", description = "duplicate or loss: a defect that must fail the audit.")
   DispatchSettings.@Nullable Defect plantedDefect;
 
@@ -124,6 +131,9 @@ final class DispatchCommand extends WorkloadCommand {
     requireOption(
         eventKey == null || mode == DispatchSettings.Mode.TRANSACTION,
         "--publish needs --mode transaction");
+    requireOption(
+        backlogMib == null || (backlogMib >= 1 && run.machineCount == 1),
+        "--backlog-mib must be at least 1, and cannot be used with --machine-count");
     requireOption(handlerMillis >= 0, "--handler-ms must not be negative");
     requireOption(concurrency == null || concurrency >= 1, "--concurrency must be at least 1");
     requireOption(workerProcessCount >= 1, "--worker-processes must be at least 1");
@@ -191,6 +201,13 @@ final class DispatchCommand extends WorkloadCommand {
 
   @Override
   Workload createWorkload(RunContext context) {
+    Workload dispatch = createDispatch(context);
+    return backlogMib == null
+        ? dispatch
+        : new BacklogWorkload(context, dispatch, (long) backlogMib << 20);
+  }
+
+  private Workload createDispatch(RunContext context) {
     return new DispatchWorkload(
         context,
         new DispatchSettings(

@@ -91,6 +91,7 @@ class BenchCommandTest {
         "topic --rate 100 --stopped 1",
         SMALL_DISPATCH + " --publish captured",
         SMALL_DISPATCH + " --publish computed",
+        SMALL_DISPATCH + " --backlog-mib 1",
         "dispatch --in-flight 16 --scale 0.0002 --clients 8 --worker-processes 1",
         SMALL_DISPATCH + " --mode async",
         SMALL_DISPATCH + " --mode steps --channels 3 --handler-ms 5"
@@ -112,6 +113,12 @@ class BenchCommandTest {
     assertThat(run.parseResult().get("audit").getAsString()).containsPattern("parcel \\d+ is");
     assertThat(run.log()).containsSubsequence("AUDIT FAILED", "window");
     assertThat(report).content().contains("<h1>AUDIT FAILED");
+  }
+
+  @Test
+  void missingEventFailsAudit() {
+    BenchRun run = runBench(SMALL_DISPATCH + " --publish captured --plant loss").assertExitCode(1);
+    assertThat(run.parseResult().get("audit").getAsString()).contains("task 1 has no event");
   }
 
   @Test

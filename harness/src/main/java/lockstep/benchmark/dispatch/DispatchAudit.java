@@ -3,6 +3,7 @@ package lockstep.benchmark.dispatch;
 import static lockstep.benchmark.dispatch.DispatchPlan.INITIAL_STOCK;
 import static lockstep.benchmark.dispatch.DispatchPlan.TRANSFERRED_ITEM_COUNT;
 
+import clojure.lang.Keyword;
 import java.io.PrintWriter;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import lockstep.benchmark.dispatch.DispatchState.Parcel;
 import lockstep.benchmark.workload.Bulk;
 import lockstep.benchmark.workload.Violations;
+import lockstep.client.channel.RemoteChannel;
 
 /**
  * Checks the workers' records and the final state against the plan, every task of which was put.
@@ -45,8 +47,7 @@ public final class DispatchAudit {
       Task task = plan.createTask(id);
       driverTaskCounts[task.driver()]++;
       expectedLegCounts[task.parcel()]++;
-      expectedCharges[task.parcel()] +=
-          (long) DispatchPlan.getWeightKg(task.parcel()) * task.distanceKm();
+      expectedCharges[task.parcel()] += task.computeCharge();
       Task.Transfer transfer = task.transfer();
       if (transfer != null) {
         expectedStockChanges[transfer.from()][transfer.item()] -= transfer.quantity();
@@ -74,6 +75,11 @@ public final class DispatchAudit {
       acknowledgedTasks.set(id);
     }
     drivers.addAttempt(plan.createTask(id), attempt);
+  }
+
+  /** Reads the events of {@code --publish} from {@code subscription}. */
+  void checkEvents(RemoteChannel<Map<Keyword, Object>> subscription) throws InterruptedException {
+    new EventAudit(plan, violations).checkEvents(subscription);
   }
 
   /** Reads the final state through {@code states}; returns {@link Violations#describe}. */

@@ -1,5 +1,6 @@
 package lockstep.benchmark.dispatch;
 
+import clojure.lang.Keyword;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,11 +25,17 @@ import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.benchmark.workload.Workload;
 import lockstep.client.ClientFaults;
+import lockstep.client.LockstepClient;
+import lockstep.client.channel.RemoteTopic;
+import lockstep.client.channel.TopicOptions;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The dispatch job: producers in this process, and the example application in worker processes. */
 public final class DispatchWorkload implements Workload {
+  /** It is stopped until the audit. */
+  public static final String EVENT_SUBSCRIPTION = "export";
+
   private static final int CLOSED_LOOP_THREAD_COUNT = 4;
   private static final int DRAIN_POLL_INTERVAL_MILLIS = 100;
 
@@ -67,6 +74,13 @@ public final class DispatchWorkload implements Workload {
         IntStream.range(0, settings.channelCount())
             .mapToObj(index -> context.createUniqueName("tasks/" + index))
             .toList();
+  }
+
+  /** Returns the topic of the run that has the channel {@code channelName}. */
+  public static RemoteTopic<Map<Keyword, Object>> openEventTopic(
+      LockstepClient client, String channelName) {
+    String name = channelName.substring(0, channelName.lastIndexOf('/')) + "/events";
+    return client.getChannels().openTopic(name, TopicOptions.DEFAULTS);
   }
 
   @Override
@@ -177,6 +191,12 @@ public final class DispatchWorkload implements Workload {
     DispatchAudit audit = new DispatchAudit(plan);
     for (Path file : recordFiles) {
       AttemptLog.readAttempts(file, audit::addAttempt);
+    }
+    if (plan.getSettings().mix().eventKey() != null) {
+      RemoteTopic<Map<Keyword, Object>> events =
+          openEventTopic((LockstepClient) clients.get(0), channelNames.get(0));
+      audit.checkEvents(events.subscribe(EVENT_SUBSCRIPTION));
+      events.delete();
     }
     String verdict = audit.checkFinalState(producers, context.log());
     producers.get(0).deleteChannels();

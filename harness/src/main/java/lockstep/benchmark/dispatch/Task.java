@@ -16,6 +16,10 @@ public record Task(
     @Nullable Transfer transfer,
     @Nullable Turnover turnover,
     boolean isCounted) {
+  long computeCharge() {
+    return (long) DispatchPlan.getWeightKg(parcel) * distanceKm;
+  }
+
   /** A move of stock between two depots. */
   public record Transfer(int from, int to, int item, int quantity) {}
 

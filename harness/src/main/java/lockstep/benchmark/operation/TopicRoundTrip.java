@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * each gets the events of a key once and in order.
  */
 public final class TopicRoundTrip implements AuditedOperation {
+  /** The least encoded size of an event with its key. */
+  static final int EVENT_BYTES = 200;
+
   private static final String PAYLOAD = "x".repeat(185);
   private static final int KEYS_PER_CLIENT = 16_384;
   private static final int CATCH_UP_PREFETCH = 16_384;
@@ -99,11 +102,15 @@ public final class TopicRoundTrip implements AuditedOperation {
               producers.size(), ((LockstepClient) client).getChannels().openTopic(name, options)));
     }
     for (int index = 0; index < settings.stoppedCount(); index++) {
-      producers.get(0).topic.subscribe("stopped-" + index);
+      createSubscription("stopped-" + index);
     }
     for (int index = 0; index < settings.subscriptionCount(); index++) {
       startConsumers("running-" + index, context.load().inFlightCount(), this::countHandling);
     }
+  }
+
+  void createSubscription(String subscription) {
+    producers.get(0).topic.subscribe(subscription);
   }
 
   /** {@code onHandled} gets the id of each event that is the next of its key. */
@@ -150,7 +157,8 @@ public final class TopicRoundTrip implements AuditedOperation {
     return ByteBuffer.allocate(Long.BYTES).putLong(violationCount.get()).array();
   }
 
-  private void catchUp(String subscription) {
+  /** Handles every event in {@code subscription}, and returns the events per second. */
+  double catchUp(String subscription) {
     long eventCount = producers.stream().mapToLong(producer -> producer.eventCount).sum();
     AtomicLong remainingCount = new AtomicLong(eventCount);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -175,6 +183,7 @@ public final class TopicRoundTrip implements AuditedOperation {
             eventCount,
             seconds,
             eventCount / seconds);
+    return eventCount / seconds;
   }
 
   @Override

@@ -1,11 +1,11 @@
 package lockstep.simulation.cluster;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lockstep.checker.ShardLog;
 import lockstep.checker.ViolationException;
 import lockstep.shard.state.Command;

@@ -2,22 +2,18 @@ package lockstep.peers.nats;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import lockstep.peers.run.Row;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashMap;
-import java.util.ArrayList;
-import io.nats.client.api.ClusterInfo;
-import io.nats.client.JetStreamManagement;
 import io.nats.client.Connection;
 import io.nats.client.ConsumeOptions;
 import io.nats.client.ErrorListener;
 import io.nats.client.JetStream;
+import io.nats.client.JetStreamManagement;
 import io.nats.client.JetStreamOptions;
 import io.nats.client.Message;
 import io.nats.client.Nats;
 import io.nats.client.Options;
 import io.nats.client.PublishOptions;
 import io.nats.client.api.AckPolicy;
+import io.nats.client.api.ClusterInfo;
 import io.nats.client.api.ConsumerConfiguration;
 import io.nats.client.api.RetentionPolicy;
 import io.nats.client.api.StorageType;
@@ -27,13 +23,17 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import lockstep.benchmark.workload.Violations;
 import lockstep.peers.run.ComparedSystem;
+import lockstep.peers.run.Row;
 import lockstep.peers.run.RunSettings;
 import lockstep.peers.run.Servers;
 
@@ -111,7 +111,8 @@ public final class NatsPeer implements ComparedSystem {
             .build();
     Connection producer =
         servers.retryDuringStart(
-            () -> connectToLeader("producer", management.addStream(stream).getClusterInfo(), ports));
+            () ->
+                connectToLeader("producer", management.addStream(stream).getClusterInfo(), ports));
     return new Stream(
         name,
         producer,
@@ -132,7 +133,9 @@ public final class NatsPeer implements ComparedSystem {
         servers.retryDuringStart(
             () ->
                 connectToLeader(
-                    name, management.addOrUpdateConsumer(stream, consumer).getClusterInfo(), ports));
+                    name,
+                    management.addOrUpdateConsumer(stream, consumer).getClusterInfo(),
+                    ports));
     worker
         .getConsumerContext(stream, name)
         .consume(

@@ -18,7 +18,8 @@ class CountersTest {
           List.of(),
           "",
           false,
-          "", 1,
+          "",
+          1,
           new RunSettings.Postgres("", 0, 0, Map.of()));
 
   @Test
