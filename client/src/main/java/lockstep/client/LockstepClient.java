@@ -203,8 +203,9 @@ public final class LockstepClient implements ClusterStore, Closeable {
             .orElseThrow(
                 () ->
                     new IllegalStateException(
-                        "reading a backup needs the library lockstep/lockstep-server; add it to"
-                            + " the dependencies, with the version of lockstep/lockstep-client"));
+                        "reading a backup needs the library lockstep/lockstep-server: add it to the dependencies,"
+                            + " with the version of lockstep/lockstep-client. In a checkout, use `bin/lockstep repl`"
+                            + " or `bin/lockstep classpath --testing`"));
     return Snapshot.open(this, opener.openBackup(path), openSnapshots);
   }
 

@@ -78,6 +78,12 @@ final class DispatchCommand extends WorkloadCommand {
       description = "Tasks that a consumer handles at once (default: from the rate).")
   @Nullable Integer concurrency;
 
+  @Option(
+      names = "--snapshot-interval-s",
+      paramLabel = "T",
+      description = "Take a snapshot this often, scan all objects, and audit the depots' total.")
+  @Nullable Double snapshotIntervalSeconds;
+
   @Option(names = "--handler-ms", paramLabel = "T", description = "Sleep in each task (default 0).")
   int handlerMillis;
 
@@ -136,6 +142,9 @@ final class DispatchCommand extends WorkloadCommand {
         "--backlog-mib must be at least 1, and cannot be used with --machine-count");
     requireOption(handlerMillis >= 0, "--handler-ms must not be negative");
     requireOption(concurrency == null || concurrency >= 1, "--concurrency must be at least 1");
+    requireOption(
+        snapshotIntervalSeconds == null || snapshotIntervalSeconds >= 0,
+        "--snapshot-interval-s must not be negative");
     requireOption(workerProcessCount >= 1, "--worker-processes must be at least 1");
     requireOption(
         DispatchSettings.countProducers(clientCount) >= run.machineCount
@@ -209,20 +218,21 @@ final class DispatchCommand extends WorkloadCommand {
 
   private Workload createDispatch(RunContext context) {
     return new DispatchWorkload(
-        context,
-        new DispatchSettings(
-            mode,
-            (int) Math.round(DispatchSettings.FULL_DRIVER_COUNT * scale),
-            (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
-            (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
-            channelCount,
-            new DispatchSettings.Mix(channelExponent, countedShare, eventKey),
-            bufferSize,
-            workerProcessCount,
-            Objects.requireNonNull(concurrency),
-            handlerMillis,
-            plantedDefect,
-            workerJvmOptions));
+            context,
+            new DispatchSettings(
+                mode,
+                (int) Math.round(DispatchSettings.FULL_DRIVER_COUNT * scale),
+                (int) Math.round(DispatchSettings.FULL_PARCEL_COUNT * scale),
+                (int) Math.round(DispatchSettings.FULL_DEPOT_COUNT * scale),
+                channelCount,
+                new DispatchSettings.Mix(channelExponent, countedShare, eventKey),
+                bufferSize,
+                workerProcessCount,
+                Objects.requireNonNull(concurrency),
+                handlerMillis,
+                plantedDefect,
+                workerJvmOptions))
+        .withSnapshots(snapshotIntervalSeconds);
   }
 
   @Override

@@ -89,6 +89,7 @@ class BenchCommandTest {
         "put --keys 20 --pattern loop --in-flight 8",
         "channel --rate 100",
         "topic --rate 100 --stopped 1",
+        SMALL_DISPATCH + " --snapshot-interval-s 0.2",
         SMALL_DISPATCH + " --publish captured",
         SMALL_DISPATCH + " --publish computed",
         SMALL_DISPATCH + " --backlog-mib 1",

@@ -12,8 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import lockstep.recovery.ClusterBackup;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +26,7 @@ class DocumentationTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?s)```(\\w*)\n(.*?)```");
   private static final Pattern SERVER_LIST = Pattern.compile("\"127\\.0\\.0\\.1:7400[^\"]*\"");
   private static final Pattern KILL_COMMAND = Pattern.compile("kill -9 .*node-(\\d+)\\.pid");
+  private static final String BACKUP_NAME = "monday.backup";
   private static final String RESULT_MARKER = ";=>";
 
   /** A line that ends in {@code ;=> value} states the result of the form that ends on it. */
@@ -34,18 +37,23 @@ class DocumentationTest {
         "docs/tutorial.md",
         "docs/recipes.md",
         "docs/channels.md",
+        "docs/snapshots.md",
         "docs/topics.md"
       })
-  void codeGivesTheStatedResults(String page) throws Exception {
+  void codeGivesTheStatedResults(String page, @TempDir Path directory) throws Exception {
     Namespace namespace = Namespace.findOrCreate(Symbol.intern("manual" + page.hashCode()));
     Var.pushThreadBindings(RT.map(RT.CURRENT_NS, namespace));
     try (TestCluster cluster = TestCluster.start()) {
       evaluateCode("(clojure.core/refer-clojure)");
       int resultCount = 0;
+      Path backup = directory.resolve(BACKUP_NAME);
       for (MatchResult block : findMatches(CODE_BLOCK, Files.readString(ROOT.resolve(page)))) {
         if (block.group(1).equals("clojure")) {
           String servers = '"' + cluster.getServerList() + '"';
-          resultCount += checkResults(SERVER_LIST.matcher(block.group(2)).replaceAll(servers));
+          String code = block.group(2).replace(BACKUP_NAME, backup.toString());
+          resultCount += checkResults(SERVER_LIST.matcher(code).replaceAll(servers));
+        } else if (block.group(2).contains("--output " + BACKUP_NAME)) {
+          ClusterBackup.writeBackup(cluster.getAdmin(), backup);
         }
         for (MatchResult kill : findMatches(KILL_COMMAND, block.group(2))) {
           cluster.kill(Integer.parseInt(kill.group(1)));

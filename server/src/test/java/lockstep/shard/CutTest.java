@@ -34,6 +34,8 @@ class CutTest {
   private final TestClient otherClient = fixture.connect(OTHER);
   private final ObjectName key = fixture.createName("key", HOME);
   private final ObjectName otherKey = fixture.createName("other", OTHER);
+  private final MemoryAccount stateAccount =
+      fixture.shards.get(HOME).memory.openAccount(MemoryBudget.Use.STATE);
   private long lastHolderId;
   private long freeBytes;
 
@@ -145,6 +147,7 @@ class CutTest {
     MemoryAccount account = fixture.shards.get(HOME).memory.openAccount(MemoryBudget.Use.SNAPSHOTS);
     account.setBytes(account.getPool().getLimitBytes() - 40_000);
     freeBytes = account.getPool().getFreeBytes();
+    stateAccount.setBytes(stateAccount.getPool().getLimitBytes());
   }
 
   @Test
@@ -316,6 +319,9 @@ class CutTest {
         .singleElement()
         .satisfies(refusal -> assertThat(refusal.reason()).contains("shard 1 needs 48 KiB"));
     assertThat(countCutMessages(CutMessage.Pause.class)).isZero();
+
+    stateAccount.setBytes(0);
+    assertThat(scanCut(takeCut())).containsExactly("1:a");
   }
 
   @Test

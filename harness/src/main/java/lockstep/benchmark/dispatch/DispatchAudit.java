@@ -25,7 +25,7 @@ import lockstep.client.channel.RemoteChannel;
  */
 public final class DispatchAudit {
   private final DispatchPlan plan;
-  private final Violations violations = new Violations();
+  final Violations violations = new Violations();
   private final DriverAudit drivers;
   private final int[] expectedLegCounts;
   private final long[] expectedCharges;

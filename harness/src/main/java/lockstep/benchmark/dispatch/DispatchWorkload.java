@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import lockstep.benchmark.measurement.LatencyRecorder;
 import lockstep.benchmark.measurement.LoadGenerator;
 import lockstep.benchmark.measurement.RunClock;
+import lockstep.benchmark.measurement.Threads;
 import lockstep.benchmark.workload.Bulk;
 import lockstep.benchmark.workload.ClojureApi;
 import lockstep.benchmark.workload.Machines;
@@ -58,6 +59,7 @@ public final class DispatchWorkload implements Workload {
   private DispatchPlan plan;
   private IntToLongFunction putTimes;
   private @Nullable Outage outage;
+  private @Nullable SnapshotAudit snapshots;
 
   /** Those of all machines, after {@link #run}. */
   private Histogram putLatencies = new Histogram(LatencyRecorder.SIGNIFICANT_DIGITS);
@@ -81,6 +83,15 @@ public final class DispatchWorkload implements Workload {
       LockstepClient client, String channelName) {
     String name = channelName.substring(0, channelName.lastIndexOf('/')) + "/events";
     return client.getChannels().openTopic(name, TopicOptions.DEFAULTS);
+  }
+
+  /** Makes machine 0 audit a snapshot every {@code intervalSeconds}, unless that is null. */
+  public DispatchWorkload withSnapshots(@Nullable Double intervalSeconds) {
+    if (intervalSeconds != null && machines.getIndex() == 0) {
+      snapshots =
+          new SnapshotAudit(context, plan.getSettings(), RunClock.toMicros(intervalSeconds));
+    }
+    return this;
   }
 
   @Override
@@ -119,6 +130,17 @@ public final class DispatchWorkload implements Workload {
 
   @Override
   public void run(RunClock clock)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    SnapshotAudit audit = snapshots;
+    if (audit == null) {
+      runTasks(clock);
+    } else {
+      List<Threads.Task> tasks = List.of(unused -> runTasks(clock), unused -> audit.run(clock));
+      Threads.runAll(tasks.size(), index -> tasks.get(index).run(index));
+    }
+  }
+
+  private void runTasks(RunClock clock)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     PutLatencies ownPutLatencies = new PutLatencies();
     LoadGenerator generator =
@@ -198,6 +220,10 @@ public final class DispatchWorkload implements Workload {
       audit.checkEvents(events.subscribe(EVENT_SUBSCRIPTION));
       events.delete();
     }
+
+    if (snapshots != null) {
+      snapshots.reportViolations(audit.violations);
+    }
     String verdict = audit.checkFinalState(producers, context.log());
     producers.get(0).deleteChannels();
     DispatchLatencies latencies =
@@ -205,6 +231,9 @@ public final class DispatchWorkload implements Workload {
     TaskPhases phases = new TaskPhases(latencies, plan::createTask);
     Map<String, Number> counts = new LinkedHashMap<>(audit.getCounts());
     counts.putAll(phases.computeTailFigures());
+    if (snapshots != null) {
+      counts.putAll(snapshots.getCounts());
+    }
     if (outage != null) {
       OutageTally tally = createTally(outage);
       latencies.visitTasks(

@@ -98,7 +98,7 @@ public final class CutParticipant implements CutTable.Listener {
     }
     setReservedBytes(0);
     long viewBytes = objectTable.estimateViewBytes();
-    if (viewBytes > memory.getPool().getFreeBytes()) {
+    if (viewBytes > term.memory.getFreeCutBytes()) {
       return new CutMessage.Refused(
           cutId,
           "the leader of shard %d needs %d KiB more, but snapshots use %d of its %d KiB for them; close other snapshots, or enlarge the heap"
@@ -106,7 +106,7 @@ public final class CutParticipant implements CutTable.Listener {
                   term.shard,
                   viewBytes >> 10,
                   memory.getPool().getUsedBytes() >> 10,
-                  memory.getPool().getLimitBytes() >> 10));
+                  computeLimitBytes() >> 10));
     }
     setReservedBytes(viewBytes);
     reservationTimer.schedule(2 * term.timeouts.getFailureNanos());
@@ -211,7 +211,7 @@ public final class CutParticipant implements CutTable.Listener {
       }
     }
     setReservedBytes(reservedBytes);
-    if (memory.getPool().isExhausted()) {
+    if (term.memory.getFreeCutBytes() < 0) {
       cutTable.getCuts().stream()
           .max(Comparator.comparingLong(this::estimateHeapBytes))
           .ifPresent(this::dropForMemory);
@@ -228,8 +228,12 @@ public final class CutParticipant implements CutTable.Listener {
         "shard {}: dropping a snapshot that holds {} KiB, because snapshots exceed their {} KiB",
         term.shard,
         estimateHeapBytes(cut) >> 10,
-        memory.getPool().getLimitBytes() >> 10);
+        computeLimitBytes() >> 10);
     appendCommand(new CutCommand.Drop(cut.id()));
+  }
+
+  private long computeLimitBytes() {
+    return memory.getPool().getUsedBytes() + term.memory.getFreeCutBytes();
   }
 
   private void appendCommand(CutCommand command) {

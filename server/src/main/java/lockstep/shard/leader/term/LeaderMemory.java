@@ -103,6 +103,14 @@ public final class LeaderMemory {
     return statePool.getFreeBytes() < statePool.getLimitBytes() / 4;
   }
 
+  /**
+   * Returns how much more the cuts of this server's leaders may hold. They also get a part of the
+   * memory that the state does not use; the cuts of its followers take about the rest.
+   */
+  public long getFreeCutBytes() {
+    return cuts.getPool().getFreeBytes() + Math.max(0, statePool.getFreeBytes()) / 4;
+  }
+
   /** Returns whether the writes that watches resume from have more than their share. */
   boolean isWatchHistoryFull() {
     return exceedsWatchShare(watchHistory);
