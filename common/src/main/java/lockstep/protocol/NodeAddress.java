@@ -8,5 +8,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resolvedAddress the IP address at which the sender reaches the host name in {@code
  *     address}, or null. A client's JVM may have cached an older one.
+ * @param zone the node's failure zone
  */
-public record NodeAddress(int nodeId, Address address, @Nullable Address resolvedAddress) {}
+public record NodeAddress(int nodeId, Address address, @Nullable Address resolvedAddress, String zone) {}

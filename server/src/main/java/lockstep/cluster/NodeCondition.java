@@ -18,7 +18,7 @@ public record NodeCondition(int nodeId, String zone, Health health, boolean hasR
      */
     DOWN,
 
-    /** Draining, or down for so long that its replicas are rebuilt elsewhere. */
+    /** Draining, or down or stalled for so long that its replicas are rebuilt elsewhere. */
     LEAVING
   }
 }

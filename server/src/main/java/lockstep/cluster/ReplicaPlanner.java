@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.cluster.PlacementChange.Kind;
 import lockstep.raft.Member;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next steps toward a placement in which every shard has its replicas on nodes that
- * stay, in as many zones as possible, and nodes have equal shares. A move adds a replica, then
+ * stay, spread evenly over the zones, and nodes have equal shares. A move adds a replica, then
  * removes one, and needs room on its target. The plan depends only on the current memberships and
  * sizes, so any node can continue it.
  */
 public final class ReplicaPlanner {
   /** The senders' budgets limit the rate, so this only needs to keep them in use. */
   private static final int CONCURRENT_MOVES_PER_NODE = 2;
+
+  private static final int NO_NODE = -1;
 
   /** Adding {@code target} lets {@code source} go. */
   private record Move(int target, int source, int zoneGain, int countDifference) {}
@@ -78,6 +81,8 @@ public final class ReplicaPlanner {
     available.removeIf(route -> route.leader() == null);
     nodes.forEach(
         node -> available.removeAll(planner.removeOutgrownReplicas(node.nodeId(), available)));
+    // A removal must see the counts that the other moves leave, or it can undo its own addition.
+    available.sort(Comparator.comparing(route -> findLearner(route) == null));
     List<Route> settled = new ArrayList<>();
     for (Route route : available) {
       if (!planner.continueMove(route)) {
@@ -86,10 +91,13 @@ public final class ReplicaPlanner {
     }
     settled.sort(Comparator.comparing(route -> loads.get(route.shard())));
     settled.stream().filter(planner::needsRepair).forEach(planner::startMove);
-    if (nodes.stream()
-        .noneMatch(node -> node.health() == Health.UNSTABLE || node.health() == Health.DOWN)) {
-      List<Route> healthy = settled.stream().filter(route -> !planner.needsRepair(route)).toList();
-      planner.minCountDifference = Math.max(2, planner.findMaxCountDifference(healthy) / 2);
+    if (nodes.stream().noneMatch(node -> node.health() == Health.UNSTABLE)) {
+      List<Route> healthy = settled.stream().filter(planner::isOnHealthyNodes).toList();
+      // The counts would move back when the node returns. The spread over zones does not.
+      planner.minCountDifference =
+          nodes.stream().anyMatch(planner::isDownWithReplicas)
+              ? Integer.MAX_VALUE
+              : planner.computeMinCountDifference(healthy);
       healthy.stream()
           .sorted(Comparator.comparingLong(planner::getMovePriority).reversed())
           .forEachOrdered(planner::startMove);
@@ -126,11 +134,7 @@ public final class ReplicaPlanner {
    */
   private boolean continueMove(Route route) {
     List<Integer> nodeIds = getNodeIds(route);
-    Member learner =
-        route.membership().members().stream()
-            .filter(member -> !member.isVoter())
-            .findFirst()
-            .orElse(null);
+    Member learner = findLearner(route);
     if (learner != null && isWorthReplacing(learner.nodeId(), route)) {
       addChange(route, Kind.REMOVE_REPLICA, learner.nodeId());
       addToCount(learner.nodeId(), -1);
@@ -167,6 +171,15 @@ public final class ReplicaPlanner {
         || nodeIds.stream().anyMatch(nodeId -> getHealth(nodeId) == Health.LEAVING);
   }
 
+  private boolean isOnHealthyNodes(Route route) {
+    return !needsRepair(route)
+        && getNodeIds(route).stream().allMatch(nodeId -> getHealth(nodeId) == Health.HEALTHY);
+  }
+
+  private boolean isDownWithReplicas(NodeCondition node) {
+    return node.health() == Health.DOWN && getCount(node.nodeId()) > 0;
+  }
+
   private void startMove(Route route) {
     if (moveCount >= CONCURRENT_MOVES_PER_NODE * nodes.size()) {
       return;
@@ -186,12 +199,16 @@ public final class ReplicaPlanner {
     }
   }
 
-  private int findMaxCountDifference(List<Route> routes) {
-    return routes.stream()
-        .map(this::findBestMove)
-        .mapToInt(move -> move != null && move.zoneGain() == 0 ? move.countDifference() : 0)
-        .max()
-        .orElse(0);
+  /** Moves over zones come first, since they change the counts. */
+  private int computeMinCountDifference(List<Route> routes) {
+    List<Move> moves = routes.stream().map(this::findBestMove).filter(Objects::nonNull).toList();
+    if (moves.stream().anyMatch(move -> move.zoneGain() > 0)) {
+      return Integer.MAX_VALUE;
+    }
+    return moves.stream()
+        .filter(move -> move.zoneGain() == 0)
+        .mapToInt(move -> move.countDifference() / 2)
+        .reduce(2, Math::max);
   }
 
   private @Nullable Move findBestMove(Route route) {
@@ -213,7 +230,8 @@ public final class ReplicaPlanner {
     List<Integer> extended = new ArrayList<>(nodeIds);
     extended.add(target);
     int source = selectSurplusNode(shard, extended);
-    int zoneGain = countZonesWithout(extended, source) - countZonesWithout(extended, target);
+    int removed = nodeIds.size() < replicaCount ? NO_NODE : source;
+    int zoneGain = measureSpread(extended, removed) - measureSpread(extended, target);
     return new Move(target, source, zoneGain, getCount(source) - getCount(target));
   }
 
@@ -225,7 +243,7 @@ public final class ReplicaPlanner {
     return Collections.max(
         nodeIds,
         Comparator.comparing((Integer nodeId) -> getHealth(nodeId) == Health.LEAVING)
-            .thenComparingInt(nodeId -> countZonesWithout(nodeIds, nodeId))
+            .thenComparingInt(nodeId -> measureSpread(nodeIds, nodeId))
             .thenComparing(this::getHealth)
             .thenComparingDouble(
                 nodeId ->
@@ -258,15 +276,19 @@ public final class ReplicaPlanner {
     removedBytesByNode.merge(nodeId, capacity.getHeapBytes(shard), Long::sum);
   }
 
-  private int countZonesWithout(List<Integer> nodeIds, int excludedNodeId) {
-    return (int)
+  /**
+   * Returns the number of ordered pairs of replicas in different zones. Unlike the number of zones,
+   * it tells two, two and one of five replicas from three, one and one.
+   */
+  private int measureSpread(List<Integer> nodeIds, int excludedNodeId) {
+    List<String> zones =
         nodeIds.stream()
             .filter(nodeId -> nodeId != excludedNodeId)
             .map(nodes::get)
             .filter(node -> node != null && node.health() != Health.LEAVING)
             .map(NodeCondition::zone)
-            .distinct()
-            .count();
+            .toList();
+    return zones.stream().mapToInt(zone -> zones.size() - Collections.frequency(zones, zone)).sum();
   }
 
   private Health getHealth(int nodeId) {
@@ -284,6 +306,13 @@ public final class ReplicaPlanner {
 
   private void addChange(Route route, Kind kind, int nodeId) {
     changes.add(new PlacementChange(route.shard(), route.membership(), kind, nodeId));
+  }
+
+  private static @Nullable Member findLearner(Route route) {
+    return route.membership().members().stream()
+        .filter(member -> !member.isVoter())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the nodes of the members, the leader's first. */

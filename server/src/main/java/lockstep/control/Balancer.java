@@ -26,7 +26,7 @@ import lockstep.replica.context.NodeServices;
 import lockstep.transport.EventLoop;
 
 /**
- * The placement controller. The live node with the lowest id moves replicas and leaders for
+ * The placement controller. The working node with the lowest id moves replicas and leaders for
  * balance, in one round per failure timeout. Two such planners at once are harmless: each change
  * goes through a shard's log, and a leader heeds only the planner that it would choose itself. A
  * node that is slow, stalled or stopping plans the hand-over of its own shards, from the same
@@ -50,6 +50,9 @@ final class Balancer {
 
   /** Since when each node has been down or degraded without interruption. */
   private final Map<Integer, Long> unhealthySinceNanosByNode = new HashMap<>();
+
+  /** The same without the nodes that only fail to reach this one. */
+  private final Map<Integer, Long> failedSinceNanosByNode = new HashMap<>();
 
   private long lastRoundNanos;
 
@@ -85,9 +88,11 @@ final class Balancer {
   void handleTick(long syncDelayNanos, boolean isRoundDue) {
     monitor.handleTick(loop.nanoTime(), syncDelayNanos, isRoundDue);
     int ownNodeId = directory.getOwnNodeId();
-    recordHealth(ownNodeId, !directory.isDegraded());
+    recordState(unhealthySinceNanosByNode, ownNodeId, directory.isDegraded());
     for (Peer peer : directory.getPeers()) {
-      recordHealth(peer.getNodeId(), peer.isHealthyFor(0, loop.nanoTime()));
+      int nodeId = peer.getNodeId();
+      recordState(unhealthySinceNanosByNode, nodeId, !peer.isHealthyFor(0, loop.nanoTime()));
+      recordState(failedSinceNanosByNode, nodeId, !isWorking(nodeId));
     }
     if ((directory.isDegraded() || directory.isSlow())
         && services.routes().getRoutes().stream().anyMatch(route -> route.isLedBy(ownNodeId))) {
@@ -100,12 +105,21 @@ final class Balancer {
     }
   }
 
-  private void recordHealth(int nodeId, boolean isHealthy) {
-    if (isHealthy) {
-      unhealthySinceNanosByNode.remove(nodeId);
+  private boolean isWorking(int nodeId) {
+    return directory.isAlive(nodeId) && !directory.isDegraded(nodeId);
+  }
+
+  private void recordState(Map<Integer, Long> sinceNanosByNode, int nodeId, boolean isInState) {
+    if (isInState) {
+      sinceNanosByNode.putIfAbsent(nodeId, loop.nanoTime());
     } else {
-      unhealthySinceNanosByNode.putIfAbsent(nodeId, loop.nanoTime());
+      sinceNanosByNode.remove(nodeId);
     }
+  }
+
+  private boolean hasLasted(Map<Integer, Long> sinceNanosByNode, int nodeId, long durationNanos) {
+    Long sinceNanos = sinceNanosByNode.get(nodeId);
+    return sinceNanos != null && loop.nanoTime() - sinceNanos >= durationNanos;
   }
 
   void handleLoad(int nodeId, NodeLoad load) {
@@ -209,11 +223,13 @@ final class Balancer {
     }
   }
 
+  /** A stalled disk can block the background threads, on which the planner runs. */
   private int getPlannerNodeId() {
-    return directory.getPeers().stream()
-        .filter(Peer::isAlive)
-        .mapToInt(Peer::getNodeId)
-        .reduce(directory.getOwnNodeId(), Math::min);
+    return directory.getDescriptor().getCurrentNodes().stream()
+        .mapToInt(NodeDescriptor::nodeId)
+        .filter(this::isWorking)
+        .min()
+        .orElse(directory.getOwnNodeId());
   }
 
   private List<NodeCondition> assessNodes() {
@@ -226,10 +242,9 @@ final class Balancer {
     Peer peer = directory.findPeer(node.nodeId());
     Health health;
     if (node.state() == NodeState.DRAINING
-        || (peer != null && peer.isDownFor(replacementDelayNanos, nowNanos))) {
+        || hasLasted(failedSinceNanosByNode, node.nodeId(), replacementDelayNanos)) {
       health = Health.LEAVING;
-    } else if (nowNanos - unhealthySinceNanosByNode.getOrDefault(node.nodeId(), nowNanos)
-        >= settlingNanos) {
+    } else if (hasLasted(unhealthySinceNanosByNode, node.nodeId(), settlingNanos)) {
       health = Health.DOWN;
     } else if (peer != null) {
       health = peer.isHealthyFor(settlingNanos, nowNanos) ? Health.HEALTHY : Health.UNSTABLE;

@@ -1,5 +1,6 @@
 package lockstep.control;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,7 +55,7 @@ public final class ControlPlane implements PeerEvents {
 
   private long tickCount;
   private long lastSyncedPosition;
-  private int stalledTickCount;
+  private volatile long stalledTickCount;
 
   public ControlPlane(
       ShardLoops loops,
@@ -122,6 +123,11 @@ public final class ControlPlane implements PeerEvents {
 
   public StalledNodes getStalledNodes() {
     return stalledNodes;
+  }
+
+  /** Returns how long this process has run since the WAL began to wait for a sync. Thread-safe. */
+  public Duration getSyncStall() {
+    return Duration.ofNanos(stalledTickCount * services.timeouts().getControlTickNanos());
   }
 
   public SyncDelayMeter getSyncDelay() {
@@ -261,9 +267,10 @@ public final class ControlPlane implements PeerEvents {
     long syncedPosition = getSyncedPosition();
     boolean isWaiting =
         syncedPosition == lastSyncedPosition && services.wal().getEndPosition() > syncedPosition;
-    stalledTickCount = isWaiting ? stalledTickCount + 1 : 0;
+    long count = isWaiting ? stalledTickCount + 1 : 0;
+    stalledTickCount = count;
     lastSyncedPosition = syncedPosition;
-    boolean isStalled = stalledTickCount > STALLED_TICK_COUNT;
+    boolean isStalled = count > STALLED_TICK_COUNT;
     if (isStalled && !directory.isDegraded()) {
       LOGGER.warn("the log sync has stalled; handing shards over");
     }

@@ -20,6 +20,9 @@ final class Endpoints {
   /** Time within which all event loops must answer for the node to count as live. */
   private static final int LIVENESS_TIMEOUT_SECONDS = 8;
 
+  /** Outlasts the failover of network storage, which would otherwise restart all its servers. */
+  private static final int MAX_SYNC_STALL_SECONDS = 30;
+
   private static final String NO_CLUSTER = "the server is starting, or belongs to no cluster yet";
 
   record Response(HttpResponseStatus status, String contentType, byte[] body) {
@@ -67,7 +70,7 @@ final class Endpoints {
       case "/status.js" -> readResource("status.js", "text/javascript");
       case "/status.json" -> describeNodeAsync(this::describeCluster);
       case "/metrics" -> describeNode(this::formatMetrics);
-      case "/livez" -> describeNode(view -> reportProblem(null));
+      case "/livez" -> describeNode(view -> reportProblem(findLivenessProblem()));
       case "/readyz" ->
           describeNode(
               view -> reportProblem(view == null ? NO_CLUSTER : view.findReadinessProblem()));
@@ -76,6 +79,13 @@ final class Endpoints {
               Response.createText(
                   HttpResponseStatus.NOT_FOUND, "the paths are /, /metrics, /livez and /readyz"));
     };
+  }
+
+  private @Nullable String findLivenessProblem() {
+    long stallSeconds = node.getSyncStall().toSeconds();
+    return stallSeconds < MAX_SYNC_STALL_SECONDS
+        ? null
+        : "the disk has completed no sync for " + stallSeconds + " s";
   }
 
   private CompletableFuture<Optional<NodeView>> collectView() {

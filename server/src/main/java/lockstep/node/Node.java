@@ -2,6 +2,7 @@ package lockstep.node;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply;
@@ -60,6 +61,12 @@ public final class Node {
    */
   public void collectStatus(Consumer<AdminReply.NodeStatus> onStatus) {
     StatusCollector.collectStatus(core, onStatus);
+  }
+
+  /** Returns how long the disk has completed no sync although one is due. Thread-safe. */
+  public Duration getSyncStall() {
+    ClusterNode current = core.getCluster();
+    return current == null ? Duration.ZERO : current.getControl().getSyncStall();
   }
 
   /** Returns whether this node leads a shard that has a voter on another live node. Thread-safe. */

@@ -82,7 +82,6 @@ public final class FailureDetector {
 
     Monitor(Peer peer) {
       this.peer = peer;
-      peer.markFailed(loop.nanoTime());
     }
 
     boolean closeIfRemoved() {
@@ -179,7 +178,7 @@ public final class FailureDetector {
       if (active != null) {
         active = null;
         peer.setConnectionEpoch(peer.getConnectionEpoch() + 1);
-        peer.markFailed(loop.nanoTime());
+        peer.markFailed();
         events.handleLivenessChange(peer);
       }
     }

@@ -24,7 +24,6 @@ public final class Peer {
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
   private volatile @Nullable Long lastDegradedNanos;
-  private @Nullable Long downSinceNanos;
 
   /** While {@code reachesThisNode} is false, the arrival of the first pong that reported it. */
   private long oneWaySinceNanos;
@@ -127,11 +126,6 @@ public final class Peer {
     return degradedNanos != null && nowNanos - degradedNanos < durationNanos;
   }
 
-  /** Returns whether the peer has been down for {@code durationNanos}. Control loop only. */
-  public boolean isDownFor(long durationNanos, long nowNanos) {
-    return !isAlive && downSinceNanos != null && nowNanos - downSinceNanos >= durationNanos;
-  }
-
   /** Returns a number that increases when all connections to the peer should be reopened. */
   public long getConnectionEpoch() {
     return connectionEpoch;
@@ -161,8 +155,7 @@ public final class Peer {
     isAlive = true;
   }
 
-  void markFailed(long nowNanos) {
-    downSinceNanos = nowNanos;
+  void markFailed() {
     isAlive = false;
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.server;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +49,12 @@ final class NodeMonitor implements MonitoredNode {
               () -> current.node().collectStatus(status -> result.complete(Optional.of(status))));
     }
     return result;
+  }
+
+  @Override
+  public Duration getSyncStall() {
+    Target current = target;
+    return current == null ? Duration.ZERO : current.node().getSyncStall();
   }
 
   @Override

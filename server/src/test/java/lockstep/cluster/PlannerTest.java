@@ -25,6 +25,7 @@ import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlannerTest {
   private static final int LOOP_COUNT = 4;
@@ -45,6 +46,7 @@ class PlannerTest {
   private int addedReplicaCount;
   private int transferCount;
   private int coreCount = LOOP_COUNT;
+  private int replicaCount = 3;
 
   private void createCluster(int nodeCount, int zoneCount) {
     IntStream.range(0, nodeCount).forEach(node -> addNode("zone-" + node % zoneCount));
@@ -52,7 +54,7 @@ class PlannerTest {
         nodes.stream().map(node -> new Founder(node.nodeId(), 1, node.zone())).toList();
     ClusterDescriptor descriptor =
         new ClusterDescriptor(
-            1, SHARD_COUNT, 3, founders, List.of(), FormatVersion.SUPPORTED.newest());
+            1, SHARD_COUNT, replicaCount, founders, List.of(), FormatVersion.SUPPORTED.newest());
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       Membership membership = Placement.getInitialMembership(descriptor, shard);
       routes.add(new Route(shard, 1, 0, membership.members().get(0).nodeId(), membership));
@@ -167,7 +169,7 @@ class PlannerTest {
           node.nodeId(),
           new NodeCapacity(maxStateBytes, maxStateBytes * 3 / 2, spareDiskBytes, sizes));
     }
-    return ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities);
+    return ReplicaPlanner.planChanges(replicaCount, nodes, routes, loads, capacities);
   }
 
   private void runUntilSettled() {
@@ -295,6 +297,50 @@ class PlannerTest {
     addNode("zone-2");
     runUntilSettled();
     assertThat(countReplicas()).containsEntry(3, 64L).containsEntry(4, 64L);
+  }
+
+  private boolean hasZoneWithMajority(Route route) {
+    return route.membership().members().stream()
+        .collect(groupingBy(member -> nodes.get(member.nodeId()).zone(), counting()))
+        .values()
+        .stream()
+        .anyMatch(count -> 2 * count > replicaCount);
+  }
+
+  /** {@code status} sees the lost servers as down, and the planning server as leaving. */
+  @ParameterizedTest
+  @EnumSource(names = {"DOWN", "LEAVING"})
+  void spreadsOverARebuiltZoneWhileItsLostServersAreListed(Health lostHealth) {
+    createCluster(6, 3);
+    List.of(2, 5).forEach(nodeId -> setHealth(nodeId, Health.LEAVING));
+    runUntilSettled();
+    assertThat(routes).allMatch(this::hasZoneWithMajority);
+
+    List.of(2, 5).forEach(nodeId -> setHealth(nodeId, lostHealth));
+    addNode("zone-3");
+    addNode("zone-3");
+    runUntilSettled();
+    assertThat(routes).noneMatch(this::hasZoneWithMajority);
+    assertThat(countReplicas()).containsEntry(6, 32L).containsEntry(7, 32L);
+  }
+
+  @Test
+  void givesNoZoneThreeOfFiveReplicas() {
+    replicaCount = 5;
+    createCluster(12, 1);
+    List.of("zone-1", "zone-1", "zone-2").forEach(this::addNode);
+    runUntilSettled();
+    assertThat(routes).noneMatch(this::hasZoneWithMajority);
+  }
+
+  @Test
+  void spreadsOverZonesButEvensNoCountsWhileANodeWithReplicasIsDown() {
+    createCluster(4, 2);
+    addNode("zone-0");
+    setHealth(0, Health.DOWN);
+    assertThat(planChanges()).isEmpty();
+    addNode("zone-2");
+    assertThat(planChanges()).isNotEmpty().allMatch(change -> change.nodeId() == 5);
   }
 
   @Test

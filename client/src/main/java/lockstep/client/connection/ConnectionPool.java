@@ -226,7 +226,7 @@ public final class ConnectionPool {
           .computeIfAbsent(node.address(), Dialer::new)
           .updateResolvedAddress(node.resolvedAddress());
     }
-    gateways.setNodes(List.copyOf(addressesByNode.keySet()));
+    gateways.setNodes(view.nodes());
   }
 
   /** An address, and the state of connecting to it. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import lockstep.protocol.NodeAddress;
 import lockstep.protocol.ServerMessage.GatewayStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,17 @@ final class GatewaySelector {
 
   private static final class Candidate {
     final int nodeId;
-    final long rank;
+    final long randomKey;
+    String zone = "";
+
+    /** The order of {@link #randomKey}, changed so that neighbours are in different zones. */
+    int rank;
+
     long eligibleTick;
 
-    Candidate(int nodeId, long rank) {
+    Candidate(int nodeId, long randomKey) {
       this.nodeId = nodeId;
-      this.rank = rank;
+      this.randomKey = randomKey;
     }
   }
 
@@ -73,16 +79,38 @@ final class GatewaySelector {
         || candidates.stream().limit(PREFERRED_COUNT).anyMatch(node -> node.nodeId == nodeId);
   }
 
-  void setNodes(List<Integer> nodeIds) {
+  void setNodes(List<NodeAddress> nodes) {
     boolean isFirstView = candidates.isEmpty();
-    candidates.removeIf(candidate -> !nodeIds.contains(candidate.nodeId));
-    for (int nodeId : nodeIds) {
-      if (candidates.stream().noneMatch(candidate -> candidate.nodeId == nodeId)) {
-        candidates.add(new Candidate(nodeId, random.nextLong()));
-        if (!isFirstView) {
-          postpone(nodeId);
-        }
+    candidates.removeIf(candidate -> nodes.stream().noneMatch(node -> node.nodeId() == candidate.nodeId));
+    for (NodeAddress node : nodes) {
+      Candidate candidate = findCandidate(node.nodeId());
+      if (candidate == null) {
+        candidate = new Candidate(node.nodeId(), random.nextLong());
+        candidate.eligibleTick = isFirstView ? 0 : tickCount + delayTicks;
+        candidates.add(candidate);
       }
+      candidate.zone = node.zone();
+    }
+    assignRanks();
+  }
+
+  private @Nullable Candidate findCandidate(int nodeId) {
+    return candidates.stream().filter(node -> node.nodeId == nodeId).findFirst().orElse(null);
+  }
+
+  /** The loss of a zone must not take the standby along with the gateway. */
+  private void assignRanks() {
+    List<Candidate> remaining = new ArrayList<>(candidates);
+    remaining.sort(Comparator.comparingLong(node -> node.randomKey));
+    String previousZone = null;
+    for (int rank = 0; !remaining.isEmpty(); rank++) {
+      int index = 0;
+      while (index < remaining.size() && remaining.get(index).zone.equals(previousZone)) {
+        index++;
+      }
+      Candidate next = remaining.remove(index % remaining.size());
+      next.rank = rank;
+      previousZone = next.zone;
     }
   }
 
@@ -94,10 +122,9 @@ final class GatewaySelector {
 
   /** Reports that a connection to {@code nodeId} has failed. */
   void postpone(int nodeId) {
-    for (Candidate candidate : candidates) {
-      if (candidate.nodeId == nodeId) {
-        candidate.eligibleTick = tickCount + delayTicks;
-      }
+    Candidate candidate = findCandidate(nodeId);
+    if (candidate != null) {
+      candidate.eligibleTick = tickCount + delayTicks;
     }
   }
 
@@ -115,7 +142,7 @@ final class GatewaySelector {
     }
     candidates.sort(
         Comparator.<Candidate>comparingLong(node -> Math.max(node.eligibleTick, tickCount))
-            .thenComparingLong(node -> node.rank));
+            .thenComparingInt(node -> node.rank));
     // Among equally unusable servers it keeps the gateway, because a change resends every request.
     gateway =
         candidates.stream()

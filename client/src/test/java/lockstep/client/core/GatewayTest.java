@@ -13,6 +13,8 @@ import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of a cluster with many clients, whose read is unanswered. */
 class GatewayTest {
@@ -56,6 +58,19 @@ class GatewayTest {
     gateway.disconnect();
     assertReceivesRead(standby);
     assertThat(other.isConnected()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void choosesAStandbyInAnotherZone(int soleNodeId) {
+    ScriptedCluster zoned = new ScriptedCluster(1);
+    zoned.isForwarding = true;
+    zoned.acceptsDirectTraffic = false;
+    zoned.zones = ScriptedCluster.NODE_IDS.stream().map(id -> id == soleNodeId ? "a" : "b").toList();
+    var unused = zoned.client.connect(NO_TIMEOUT);
+    zoned.advanceMillis(5000);
+
+    assertThat(zoned.servers).filteredOn(Server::isConnected).hasSize(2).contains(zoned.servers.get(soleNodeId));
   }
 
   @Test

@@ -52,6 +52,7 @@ final class ScriptedCluster implements EventLoop, Network {
   final Map<String, String> cachedHosts = new HashMap<>();
 
   boolean reportsResolvedAddresses;
+  List<String> zones = List.of("a", "b", "c");
 
   /** Whether servers reach the leader. Otherwise only the leader itself accepts messages. */
   boolean isForwarding;
@@ -290,7 +291,7 @@ final class ScriptedCluster implements EventLoop, Network {
                             new NodeAddress(
                                 id,
                                 getAddress(id),
-                                reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null))
+                                reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null, zones.get(id)))
                     .toList(),
                 IntStream.range(0, shardCount)
                     .mapToObj(

@@ -6,6 +6,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +176,10 @@ public final class SimulatedServer {
 
   @Nullable CheckedStateMachine getStateMachine(int shard) {
     return stateMachines.get(shard);
+  }
+
+  public Duration getSyncStall() {
+    return Objects.requireNonNull(node).getSyncStall();
   }
 
   /** Makes the running node hand its shards over, as SIGTERM does. */

@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledFollowerTest {
   private static final int SHARD_COUNT = 16;
@@ -64,6 +66,33 @@ class StalledFollowerTest {
     nodes.scheduler.runFor(20 * SECOND);
     assertThat(writes).allMatch(CompletableFuture::isDone);
     assertThat(countStalledShards(nodes)).isZero();
+  }
+
+  /** Node 0 would plan the placement, but its background threads hang on the disk too. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void replicasOfAStalledServerAreRebuiltAfterTheReplacementDelay(int nodeId) {
+    ScriptedNodes nodes = new ScriptedNodes(4, 3, 8, Duration.ofSeconds(20));
+    SimulatedServer stalled = nodes.cluster.getServers().get(nodeId);
+    stalled.getDisk().setExtraDelay(Duration.ofDays(30).toNanos());
+    var unused = stalled.holdBackgroundTasks();
+    IntStream.range(0, 8).forEach(shard -> nodes.writeIncrements(shard, 1));
+    nodes.scheduler.runFor(15 * SECOND);
+    assertThat(listVoterNodeIds(nodes)).hasSize(24).contains(nodeId);
+
+    nodes.scheduler.runFor(20 * SECOND);
+    assertThat(listVoterNodeIds(nodes)).hasSize(24).doesNotContain(nodeId);
+    assertThat(stalled.getSyncStall()).isGreaterThan(Duration.ofSeconds(30));
+    assertThat(nodes.getPeers(stalled).get(0).getSyncStall()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private static List<Integer> listVoterNodeIds(ScriptedNodes nodes) {
+    return IntStream.range(0, 8)
+        .boxed()
+        .flatMap(shard -> nodes.getReplicaStatus(nodes.getLeader(shard), shard).members().stream())
+        .filter(MemberStatus::isVoter)
+        .map(MemberStatus::nodeId)
+        .toList();
   }
 
   @Test

@@ -1,8 +1,14 @@
 package lockstep.admin.client;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -29,6 +35,7 @@ final class ProblemFinder {
     checkLeaders();
     status.descriptor().getCurrentNodes().forEach(this::checkNode);
     checkReplicas();
+    checkZones();
     checkLostBlocks();
     return problems.stream().sorted(Comparator.comparing(Problem::isOutage).reversed()).toList();
   }
@@ -272,6 +279,32 @@ final class ProblemFinder {
           "The peers of a restarted server have not confirmed its disk yet.",
           "Stop no further server until they have.");
     }
+  }
+
+  /** A cluster in one zone, or with one replica per shard, is not meant to survive its loss. */
+  private void checkZones() {
+    List<NodeDescriptor> nodes = status.descriptor().getCurrentNodes();
+    int replicaCount = status.descriptor().replicaCount();
+    Map<String, List<Integer>> nodeIdsByZone =
+        nodes.stream()
+            .collect(groupingBy(NodeDescriptor::zone, TreeMap::new, mapping(NodeDescriptor::nodeId, toList())));
+    if (nodeIdsByZone.size() == 1 || replicaCount == 1) {
+      return;
+    }
+    nodeIdsByZone.forEach(
+        (zone, nodeIds) -> {
+          long shardCount =
+              status.shards().stream()
+                  .map(Shard::replicas)
+                  .filter(replicas -> replicas.size() == replicaCount)
+                  .filter(replicas -> 2 * replicas.stream().filter(nodeIds::contains).count() > replicaCount)
+                  .count();
+          if (shardCount > 0) {
+            addWarning(
+                "Zone %s has a majority of the replicas of %d shards, which would stop without it.".formatted(zone, shardCount),
+                "Replicas spread by themselves if servers with room run in three zones.");
+          }
+        });
   }
 
   private void addWarning(String description, String nextStep) {

@@ -39,6 +39,10 @@ public final class RetainedReturns {
     return heapBytes;
   }
 
+  public boolean hasReturn(ObjectName key) {
+    return entries.containsKey(key);
+  }
+
   void sendReturn(int home, LinkCommand.Return command) {
     int entryBytes = MovedKeys.ENTRY_OVERHEAD_BYTES + LinkCommand.CODEC.encode(command).length;
     addEntry(new Entry(home, links.getLink(home).getSentCount(), command, entryBytes));

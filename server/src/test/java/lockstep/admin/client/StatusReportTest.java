@@ -29,6 +29,8 @@ import lockstep.wire.Codec;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusReportTest {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
@@ -97,6 +99,26 @@ class StatusReportTest {
         .singleElement()
         .asString()
         .contains("a learner");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a a a, 0", "a b c, 0", "a b b, 1"})
+  void warnsOfAZoneWithAMajority(String zones, int expectedProblemCount) {
+    ClusterDescriptor descriptor =
+        DESCRIPTOR.merge(
+            DESCRIPTOR.nodes().stream()
+                .map(node -> new NodeDescriptor(node.nodeId(), node.address(), zones.split(" ", -1)[node.nodeId()], node.state(), 1))
+                .toList());
+    List<MemberStatus> members = NODE_IDS.stream().map(id -> new MemberStatus(id, true, true)).toList();
+    List<NodeStatus> answers =
+        NODE_IDS.stream().map(id -> createStatus(id, id == 0 ? LEADER : FOLLOWER, members, null)).toList();
+
+    StatusReport report = StatusReport.create(ClusterStatus.merge(descriptor, answers, Map.of()), "");
+
+    assertThat(report.healthy()).isTrue();
+    assertThat(report.problems())
+        .hasSize(expectedProblemCount)
+        .allMatch(problem -> problem.description().startsWith("Zone b has a majority of the replicas of 1 shards"));
   }
 
   @Test
