@@ -47,7 +47,7 @@ planted bugs within 73 seeds each. These are not in the list:
 |---|---|
 | A write is mirrored to a stale copy, only between a refresh and its answer | Survived 60 seeds. Replaced by one that omits the full value |
 | A refresh ignores the pool's grants | Survived about 300 seeds and `RandomizedShardTest`, probably because a pool coordinates most transactions on its keys. Two tests of `KeyMoveTest` fail with it |
-| A forced home serves before the pools report | Found at first. After topics had changed what each seed draws, it survived a search of 12 minutes on 24 threads, and left the list. At least four cases of `RecoveredMoveTest` fail with it. The simulator should aim `force` at homes of moved keys |
+| A forced home serves before the pools report | Found at first. After topics had changed what each seed draws, it survived a search of 12 minutes on 24 threads, and left the list. At least four cases of `RecoveredMoveTest` fail with it. It is back: `force` is now aimed at a home whose survivor missed moves, and `ReturnChecker` follows each key's last move |
 
 ## Independent check on real processes
 

@@ -24,17 +24,20 @@ public final class OwnershipChecker {
   /** Checks that each shard granted and wrote only keys that it owned. */
   public static void checkLogs(List<ShardLog> logs) {
     List<ShardState> states = new ArrayList<>();
+    ReturnChecker returns = new ReturnChecker();
     for (ShardLog log : logs) {
       ShardState state = log.createFirstState();
       for (ShardLog.Step step : log.steps()) {
         if (step instanceof ShardLog.LoggedCommand logged) {
           checkCommand(state, logged.command());
+          returns.addCommand(state, logged.command());
         }
         step.applyTo(state);
       }
       states.add(state);
     }
     checkTables(states);
+    returns.checkMoves(states);
   }
 
   private static void checkCommand(ShardState state, Command command) {

@@ -93,6 +93,16 @@ final class PlantedBugs {
             "objects.applyWrite(new ObjectWrite.SetTtl(key, returned.ttl()));",
             ""),
         new PlantedBug(
+            "a forced home serves before the pools report",
+            "shard.move.MovedKeys",
+            "isSuspended = isAwaitingAnyPool();",
+            ""),
+        new PlantedBug(
+            "a restarted link does not repeat returns",
+            "shard.move.AdoptedKeys",
+            "returns.repeatReturns(home);",
+            ""),
+        new PlantedBug(
             "a delta omits the end of its base",
             "shard.object.ValueDelta",
             "int suffixCount = length - offset;",

@@ -14,6 +14,8 @@ import lockstep.simulation.environment.Scheduler;
 
 /** Moves the keys that clients use to random shards, while their operations are in flight. */
 public final class RandomMoves {
+  private static final double MAX_PROBABILITY = 0.6;
+
   private final Scheduler scheduler;
   private final int shardCount;
 
@@ -29,8 +31,13 @@ public final class RandomMoves {
 
   /** Draws the share of operations that move one of their keys. It is 0 before this call. */
   public void start() {
-    probability = scheduler.drawElement(List.of(0.01, 0.05, 0.2, 0.6));
+    probability = scheduler.drawElement(List.of(0.01, 0.05, 0.2, MAX_PROBABILITY));
     scheduler.trace("moves with probability", probability);
+  }
+
+  /** Raises that share to the highest that {@link #start} draws. */
+  public void moveOften() {
+    probability = MAX_PROBABILITY;
   }
 
   void addLeader(String name, ObjIntConsumer<ObjectName> requestMove) {

@@ -20,6 +20,9 @@ public final class FaultInjector {
   /** The probability of each further change of membership or forced recovery. */
   private static final double COMMAND_PROBABILITY = 0.25;
 
+  /** Lost writes disable most checkers, so few runs end with them. */
+  private static final double LOST_HOME_PROBABILITY = 0.2;
+
   /** Applies only to a release that supports two versions. */
   private static final double UPGRADE_PROBABILITY = 0.7;
 
@@ -79,6 +82,13 @@ public final class FaultInjector {
     }
     runOutages();
     context.endAllFaults();
+    int replicaCount = context.cluster.getProfile().replicaCount();
+    if (replicaCount >= 3
+        && context.cluster.getServers().size() > replicaCount
+        && context.cluster.getProfile().shardCount() > 1
+        && scheduler.drawBoolean(LOST_HOME_PROBABILITY)) {
+      new ForcedRecoveryFault(context, networkFaults, diskFaults, commands, mix).runOutageOfHome();
+    }
   }
 
   private void injectRandomFaults(long duration) {

@@ -19,12 +19,14 @@ import lockstep.simulation.environment.Scheduler;
 
 /**
  * Destroys disks beyond the fault model, under load and other faults, and recovers with the
- * production {@code force}. In three of its four scenarios, some copy that remains has every
+ * production {@code force}. In three of its five scenarios, some copy that remains has every
  * committed entry. The whole history must then pass the checkers.
  */
 final class ForcedRecoveryFault {
   /** Exceeds the time in which a disk without a fault syncs what it has been given. */
   private static final long SYNC_DURATION = 200 * MILLISECOND;
+
+  private static final int HOME_SCENARIO = 4;
 
   private final FaultContext context;
   private final Scheduler scheduler;
@@ -58,10 +60,18 @@ final class ForcedRecoveryFault {
 
   /** Runs the simulation until every shard has all its replicas again. */
   void runOutage() {
+    runScenario(scheduler.getRandom().nextInt(HOME_SCENARIO));
+  }
+
+  /** As {@link #runOutage}, for a shard that forgets moves. It needs more servers than replicas. */
+  void runOutageOfHome() {
+    runScenario(HOME_SCENARIO);
+  }
+
+  private void runScenario(int scenario) {
     diskFaults.waitForRepair();
     cluster.waitForStatus(
         "all replicas are verified", status -> status.isHealthy() && status.areReplicasVerified());
-    int scenario = scheduler.getRandom().nextInt(4);
     // A shard that only stops waiting keeps its sessions.
     boolean keepsDeliveries = scenario == 0 && profile.hasDefaultTakerTimeout();
     Runnable endFault = keepsDeliveries ? () -> {} : context.startFaultOfAllClients();
@@ -69,6 +79,7 @@ final class ForcedRecoveryFault {
       case 0 -> loseMinorityAndPower();
       case 1 -> loseMajorityInTwoSteps();
       case 2 -> moveDisksWithoutAdoption();
+      case HOME_SCENARIO -> loseHomeWithMoves();
       default -> loseMajorityWithWrites();
     }
     if (scenario != 0 && survivors.stream().anyMatch(diskFaults::hasHadTopicDamage)) {
@@ -193,6 +204,28 @@ final class ForcedRecoveryFault {
       scheduler.runFor(duration);
     }
     context.workload.allowLostWrites();
+    loseServers(lost);
+  }
+
+  /** A shard's only survivor misses moves that the survivors of other shards have. */
+  private void loseHomeWithMoves() {
+    List<Integer> nodeIds =
+        cluster
+            .waitForStatus("every shard has all its replicas", StatusRound::isHealthy)
+            .getNodeIds(scheduler.getRandom().nextInt(profile.shardCount()));
+    List<SimulatedServer> lost = new ArrayList<>(survivors);
+    lost.removeIf(server -> !nodeIds.contains(server.getOptions().nodeId()));
+    SimulatedServer stale = lost.remove(scheduler.getRandom().nextInt(lost.size()));
+    lost = lost.subList(0, profile.replicaCount() - 1);
+    List<SimulatedServer> others = new ArrayList<>(survivors);
+    others.remove(stale);
+    long duration = profile.scaleDuration(scheduler.drawLogUniform(SECOND, 3 * SECOND));
+    networkFaults.separateServers(List.of(stale), others, /* isOneWay= */ false, duration + MILLISECOND);
+    cluster.getRandomMoves().moveOften();
+    context.scheduleBursts(duration);
+    scheduler.runFor(duration);
+    context.workload.allowLostWrites();
+    survivors.removeAll(lost);
     loseServers(lost);
   }
 
