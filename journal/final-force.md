@@ -33,3 +33,9 @@ old logs and snapshots. So they are placeholders at the end of the encoded list,
 
 **A wrong guess.** The first version of the rule was "a higher epoch always wins, because the operator created it knowingly". Two runs that reach no common
 server count independently, so the higher epoch can be the older history. [force-lineage.md](force-lineage.md) has the correction.
+
+## The order of leaving and deleting
+
+A returned replica at first saved and deleted itself, and then asked the leader for a new id. A restarted peer takes a deleted replica for proof of a later
+membership. If that peer lost power in between, the membership could not commit, and the peer waited for it until an operator repeated `force`.
+The replica now asks first, and stays as a diverged one until the route lacks it. A flag in the tombstone would have needed a new WAL record.

@@ -121,3 +121,16 @@ Two changes concern slow servers. Both come from reading the code, and neither w
 - A slow leader tells its successor to stand without waiting for an acknowledgement, which would arrive behind its backlog.
 
 With all of this, and other changes to the data path, a slowed server on separate machines made 2 tasks late, against 110 (one run each).
+
+## Stalled disks and lost zones
+
+| Problem | Change |
+|---|---|
+| A server whose disk hung still answered pings, so it was never replaced | Time down and time stalled count together toward `replacement-delay-ms`. A stalled node does not plan, since its background threads can hang too |
+| `/livez` passed for it | It fails after 30 s without a sync. A shorter limit would restart all servers on one network storage at its failover |
+| `status` took the servers of a lost zone for down, which suspended all moves in its plan, while the planning server saw them as leaving | A node without replicas suspends nothing, and a node with replicas only the moves for equal counts |
+| The planner counted distinct zones, so three of five replicas could share one | It counts pairs of replicas in different zones |
+| With many moves in progress, a shard could add a replica and remove the same one, repeatedly. The new tests of zones found it | Removals are chosen after the moves in progress are counted, and moves over zones come first |
+| With nine servers in three zones, a quarter of the clients had their gateway and standby in one zone | Neighbours in a client's ranking are in different zones |
+
+While a replica moves inside a zone, that zone has two of four voters for up to one planning round. Only joint consensus would remove that window.

@@ -54,6 +54,10 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../monitoring</directory>
       <outputDirectory>monitoring</outputDirectory>
     </fileSet>

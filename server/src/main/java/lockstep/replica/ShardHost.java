@@ -473,7 +473,11 @@ public final class ShardHost {
                 new ReplicaMessage.RivalReplica(shard, current.getRecovery().getLineage()));
       }
     } else if (current.getRecovery().isUnchosen(route)) {
-      if (canReplaceReplica()
+      Member own = findOwnMember(route.membership());
+      if (own != null && own.replicaId() == replicaId) {
+        // Restarted peers take a deleted replica for proof of a later membership, and wait for that.
+        requestReplacement(route, own);
+      } else if (canReplaceReplica()
           && context.getServices().admission().tryAdmitSnapshot(0, getUsage().stateBytes())) {
         UnchosenReplica unchosen = current.stopAsUnchosen();
         replica = null;
@@ -511,12 +515,9 @@ public final class ShardHost {
       return;
     }
     if (member.replicaId() <= identity.getReplicaId()) {
-      if (route.leader() != null
-          && Epochs.getRecoveryId(member.replicaId())
+      if (Epochs.getRecoveryId(member.replicaId())
               == Epochs.getRecoveryId(identity.getReplicaId())) {
-        context
-            .getBatch()
-            .addMessage(route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
+        requestReplacement(route, member);
       }
     } else if (member.isVoter()) {
       context
@@ -526,6 +527,12 @@ public final class ShardHost {
     } else {
       LOGGER.info("shard {}: creating replica {} as a learner", shard, member.replicaId());
       createReplica(member);
+    }
+  }
+
+  private void requestReplacement(Route route, Member member) {
+    if (route.leader() != null) {
+      context.getBatch().addMessage(route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
     }
   }
 

@@ -10,6 +10,7 @@ import lockstep.invariant.Invariants;
  * @param criticalBytes free space below which the level is {@link ResourceLevel#CRITICAL}
  * @param largeCatchUpBytes free space that a large catch-up leaves, besides one WAL segment
  * @param smallCatchUpBytes free space that a small catch-up leaves
+ * @param inPlaceCatchUpBytes free space that entries which need no new WAL file leave
  * @param smallSnapshotBytes the size up to which a fetched snapshot is a small catch-up
  * @param resumeMarginBytes free space above the reserve from which growth is admitted again
  * @param throttledLogBytes what all shards under disk pressure may log per tick
@@ -19,6 +20,7 @@ public record DiskThresholds(
     long criticalBytes,
     long largeCatchUpBytes,
     long smallCatchUpBytes,
+    long inPlaceCatchUpBytes,
     long smallSnapshotBytes,
     long resumeMarginBytes,
     long throttledLogBytes) {
@@ -31,6 +33,8 @@ public record DiskThresholds(
         "smallCatchUpBytes", smallCatchUpBytes, "largeCatchUpBytes", largeCatchUpBytes);
     Invariants.checkOrder(
         "smallSnapshotBytes", smallSnapshotBytes, "smallCatchUpBytes", smallCatchUpBytes);
+    Invariants.checkOrder(
+        "inPlaceCatchUpBytes", inPlaceCatchUpBytes, "smallCatchUpBytes", smallCatchUpBytes);
   }
 
   public static DiskThresholds fromReserve(long reserveBytes) {
@@ -39,6 +43,7 @@ public record DiskThresholds(
         /* criticalBytes= */ reserveBytes / 2,
         /* largeCatchUpBytes= */ reserveBytes / 4,
         /* smallCatchUpBytes= */ reserveBytes / 32,
+        /* inPlaceCatchUpBytes= */ reserveBytes / 1024,
         /* smallSnapshotBytes= */ reserveBytes / 512,
         /* resumeMarginBytes= */ reserveBytes / 8,
         /* throttledLogBytes= */ Math.max(MIN_THROTTLED_LOG_BYTES, reserveBytes / 512));

@@ -121,22 +121,26 @@ public final class WriteAdmission {
     if (!isCommitted) {
       return newFileBytes <= status.fileSystemFreeBytes() || wal.hasCapacity(requiredBytes);
     }
+    if (newFileBytes == 0) {
+      return tryAdmitCatchUp(bytes, thresholds.inPlaceCatchUpBytes());
+    }
     // A short WAL may grow, because only a segment that it has left can be reused.
-    boolean isSmall =
-        newFileBytes == 0 || wal.getEndPosition() - wal.getStartPosition() < 2 * segmentBytes;
-    return tryAdmitCatchUp(bytes, isSmall, newFileBytes);
+    boolean isSmall = wal.getEndPosition() - wal.getStartPosition() < 2 * segmentBytes;
+    return tryAdmitCatchUp(bytes, getMinFreeBytes(isSmall, newFileBytes));
   }
 
   /** Returns whether {@code bytes} may be written at {@code offset} of a fetched snapshot. */
   public boolean tryAdmitSnapshot(long offset, long bytes) {
-    return tryAdmitCatchUp(bytes, offset + bytes <= thresholds.smallSnapshotBytes(), 0);
+    return tryAdmitCatchUp(bytes, getMinFreeBytes(offset + bytes <= thresholds.smallSnapshotBytes(), 0));
   }
 
-  private synchronized boolean tryAdmitCatchUp(long bytes, boolean isSmall, long newFileBytes) {
-    long minFreeBytes =
-        isSmall
+  private long getMinFreeBytes(boolean isSmall, long newFileBytes) {
+    return isSmall
             ? thresholds.smallCatchUpBytes() + newFileBytes
             : thresholds.largeCatchUpBytes() + segmentBytes;
+  }
+
+  private synchronized boolean tryAdmitCatchUp(long bytes, long minFreeBytes) {
     if (unsampledBytes + recentBytes + bytes > status.fileSystemFreeBytes() - minFreeBytes) {
       if (!hasWarned) {
         LOGGER.warn(

@@ -11,12 +11,16 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.cli.Main;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
 import lockstep.handle.AtomHandle;
+import lockstep.server.ConfigurationFile;
+import lockstep.server.ServerConfiguration;
 import lockstep.transport.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,10 @@ class HostNameTest {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       lines.add((nodeId < movedCount ? "127.0.0.2 " : "127.0.0.1 ") + getHostName(nodeId));
     }
+    replaceHostsFile(lines);
+  }
+
+  private void replaceHostsFile(List<String> lines) throws IOException {
     Files.move(
         Files.write(directory.resolve("hosts.new"), lines),
         directory.resolve("hosts"),
@@ -146,6 +154,71 @@ class HostNameTest {
       runJava(Main.class.getName(), "status", "--servers", serverList, "--wait-healthy-s", "120");
       assertThat(increment(client)).isEqualTo(String.valueOf(nodeId + 2));
     }
+  }
+
+  /** Publishes the names of the servers in {@code hostIndexesByNode}, as a cluster's DNS does. */
+  private void publishNames(Map<Integer, Integer> hostIndexesByNode) throws IOException {
+    List<String> lines = new ArrayList<>();
+    hostIndexesByNode.forEach((nodeId, index) -> lines.add("127.0.1." + index + " " + getHostName(nodeId)));
+    replaceHostsFile(lines);
+  }
+
+  /** Starts a server as a new pod does: on another address, and without its host marker. */
+  private ServerProcess startPod(LocalClusterOptions options, int nodeId, int hostIndex, int port)
+      throws IOException {
+    ClusterDirectory files = new ClusterDirectory(directory);
+    ConfigurationFile file = ConfigurationFile.read(files.getConfigurationFile(nodeId));
+    file.setValue("listen-address", "127.0.1." + hostIndex + ":" + port);
+    file.write();
+    ServerConfiguration configuration = ServerConfiguration.parse(file);
+    Files.createDirectories(configuration.dataDirectory());
+    configuration.createMarkerStore().delete();
+    ServerProcess server = new ServerProcess(files, options, nodeId, NODE_COUNT);
+    servers.add(server);
+    try (ClusterAdmin admin = new ClusterAdmin(List.of(configuration.nodeOptions().listenAddress()))) {
+ admin.awaitSeedsListening();
+}
+    return server;
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void replacedPodsWhoseNamesResolveLateNeedNoOperator() throws Exception {
+    LocalClusterOptions options =
+        new LocalClusterOptions(directory).addJvmOptions(getHostsOption(), "-Xmx512m");
+    ClusterDirectory files = new ClusterDirectory(directory);
+    int port = files.prepareServers(options).get(0).port();
+    publishNames(Map.of(0, 1, 1, 2, 2, 3));
+    List<String> names = new ArrayList<>();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      startPod(options, nodeId, nodeId + 1, port);
+      names.add(getHostName(nodeId) + ":" + port);
+    }
+    String serverList = String.join(",", names);
+    String[] awaitHealthy = {Main.class.getName(), "status", "--servers", serverList, "--wait-healthy-s", "120"};
+    runJava(Main.class.getName(), "init", "--servers", serverList, "--shards", "2");
+    runJava(awaitHealthy);
+    Process client = startJava(CountingClient.class.getName(), serverList);
+    assertThat(increment(client)).isEqualTo("1");
+
+    // Node 0 is replaced while node 2 is down, and gets the address that node 2's name still has.
+    servers.get(2).kill();
+    assertThat(increment(client)).isEqualTo("2");
+    Polling.waitUntil(
+        "node 0 to notice the failure",
+        Duration.ofMinutes(2),
+        () -> Files.readString(files.getLogFile(0)).matches("(?s).*node 2 is up.*node 2 at \\S+ is down.*") ? null : "no log line");
+    servers.get(0).terminate();
+    publishNames(Map.of(1, 2, 2, 3));
+    startPod(options, 0, 3, port);
+    publishNames(Map.of(0, 3, 1, 2, 2, 3));
+    assertThat(increment(client)).isEqualTo("3");
+
+    FileTrees.deleteRecursively(ServerConfiguration.parse(ConfigurationFile.read(files.getConfigurationFile(2))).dataDirectory());
+    startPod(options, 2, 4, port);
+    publishNames(Map.of(0, 3, 1, 2, 2, 4));
+    runJava(awaitHealthy);
+    assertThat(increment(client)).isEqualTo("4");
   }
 
   @Test

@@ -43,7 +43,7 @@ class WriteAdmissionTest {
   @Test
   void refusesThresholdsAtWhichACatchUpWouldStopBeforeTheNodeIsCritical() {
     assertThatIllegalStateException()
-        .isThrownBy(() -> new DiskThresholds(512, 64, 128, 16, 1, 64, 1))
+        .isThrownBy(() -> new DiskThresholds(512, 64, 128, 16, 1, 1, 64, 1))
         .withMessageContaining("largeCatchUpBytes 128 exceeds criticalBytes 64");
   }
 }

@@ -100,39 +100,8 @@ final class ForcedRecoveryFault {
     }
     injectFaults();
     context.endAllFaults();
-    StatusRound status =
-        cluster.waitForStatus(
-            "the cluster is healthy, or needs another force",
-            round -> round.isHealthy() || awaitsUnchosenReplica(round));
-    if (!status.isHealthy()) {
-      survivors.addAll(lostServers);
-      commands.runCommand("force", List.of(), this::forceShards);
-    }
     diskFaults.waitForRepair();
     endFault.run();
-  }
-
-  /**
-   * A replica that restarts without a proof waits for a voter that has returned and was not chosen,
-   * if the shard could not yet commit that voter's removal. The manual states this limit.
-   */
-  private boolean awaitsUnchosenReplica(StatusRound status) {
-    if (lostServers.isEmpty() || status.nodes().size() < status.serverCount()) {
-      return false;
-    }
-    int returnedId = lostServers.get(0).getOptions().nodeId();
-    return status.nodes().stream()
-        .flatMap(node -> node.replicas().stream())
-        .anyMatch(
-            replica ->
-                replica.awaitedNodeIds().contains(returnedId)
-                    && !status.getNodeIds(replica.shard()).contains(returnedId)
-                    && hasUnchosenFile(replica.shard()));
-  }
-
-  private boolean hasUnchosenFile(int shard) {
-    return lostServers.get(0).getDisk().listFileNames().stream()
-        .anyMatch(name -> name.startsWith("unchosen-shard-" + shard + "-"));
   }
 
   /** After the first step, each commit needs a server that survives the second. */

@@ -287,6 +287,32 @@ class LostWritesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 100, 200})
+  void followerThatRebootsWhileAnUnchosenReplicaLeavesNeedsNoOperator(int delayMillis) {
+    SimulatedServer returning = servers.get(0);
+    rollBackWrites(1, /* idleDuration= */ 0);
+    nodes.getPeers(returning).forEach(SimulatedServer::endOutage);
+    nodes.scheduler.runFor(3 * SECOND);
+    nodes.cluster.skipAbsentVoters();
+    nodes.writeIncrements(0, 1);
+    SimulatedServer follower = servers.get(nodes.getLeader(0).equals(servers.get(1)) ? 2 : 1);
+
+    returning.endOutage();
+    for (int count = 0; count < 5000 && nodes.getReplicaStatus(returning, 0).role() != ReplicaRole.DIVERGED; count++) {
+      nodes.scheduler.runFor(MILLISECOND);
+    }
+    assertThat(nodes.getReplicaStatus(returning, 0).role()).isEqualTo(ReplicaRole.DIVERGED);
+    nodes.scheduler.runFor(delayMillis * MILLISECOND);
+    follower.startOutage(/* isPowerLoss= */ false);
+    follower.rebootMachine();
+    nodes.scheduler.runFor(3 * SECOND);
+    follower.endOutage();
+
+    nodes.scheduler.runFor(10 * SECOND);
+    assertRejoined(returning, /* hasUnchosenReplica= */ true);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, COMPACTING_WRITE_COUNT})
   void replicaRejoinsIfAnElectionBeforeForceSupersededItsLastEntry(int laterWriteCount) {
     Client client = nodes.connectClient();

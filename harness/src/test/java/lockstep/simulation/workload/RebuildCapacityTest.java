@@ -13,7 +13,6 @@ import lockstep.simulation.cluster.StatusRound;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildCapacityTest {
   private static final int SHARD_COUNT = 16;
@@ -115,9 +114,6 @@ class RebuildCapacityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica with under 1/32 of the reserve free drops entries, also deletions",
-      withExceptions = AssertionError.class)
   void entriesThatFitInTheWalReachAnAlmostFullDisk() {
     ScriptedNodes nodes = new ScriptedNodes(3, 1);
     restartBehind(nodes, 5, 1 << 20);
