@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  *     address}, or null. A client's JVM may have cached an older one.
  * @param zone the node's failure zone
  */
-public record NodeAddress(int nodeId, Address address, @Nullable Address resolvedAddress, String zone) {}
+public record NodeAddress(
+    int nodeId, Address address, @Nullable Address resolvedAddress, String zone) {}

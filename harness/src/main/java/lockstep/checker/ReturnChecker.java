@@ -31,7 +31,10 @@ final class ReturnChecker {
       if (received instanceof LinkCommand.Adopt adopt) {
         Move move = new Move(adopt.key(), state.shard, adopt.moveId());
         movesByPoolAndKey.put(Map.entry(state.shard, adopt.key()), move);
-        lastMovesByKey.merge(adopt.key(), move, (first, second) -> first.moveId() > second.moveId() ? first : second);
+        lastMovesByKey.merge(
+            adopt.key(),
+            move,
+            (first, second) -> first.moveId() > second.moveId() ? first : second);
       } else if (received instanceof LinkCommand.Return returned) {
         receivedReturns.add(new Move(returned.key(), receive.source(), returned.moveId()));
       }
@@ -42,12 +45,14 @@ final class ReturnChecker {
     for (Move move : lastMovesByKey.values()) {
       ShardState pool = finalStates.get(move.pool());
       // The chosen copy of the home may have been replaced before the pool released the return.
-      boolean isReleased = sentReturns.contains(move) && !pool.adoptedKeys.returns.hasReturn(move.key());
+      boolean isReleased =
+          sentReturns.contains(move) && !pool.adoptedKeys.returns.hasReturn(move.key());
       if (!receivedReturns.contains(move)
           && !isReleased
           && !pool.adoptedKeys.getKeys().contains(move.key())
           && !hasReturnInOutbox(pool, move)) {
-        throw new ViolationException("a pool's writes survive", "the home never got the object of " + move);
+        throw new ViolationException(
+            "a pool's writes survive", "the home never got the object of " + move);
       }
     }
   }
@@ -55,6 +60,9 @@ final class ReturnChecker {
   private static boolean hasReturnInOutbox(ShardState pool, Move move) {
     return pool.links.findUsedLinks().stream()
         .flatMap(link -> link.decodeOutbox().stream())
-        .anyMatch(command -> command instanceof LinkCommand.Return returned && returned.key().equals(move.key()));
+        .anyMatch(
+            command ->
+                command instanceof LinkCommand.Return returned
+                    && returned.key().equals(move.key()));
   }
 }

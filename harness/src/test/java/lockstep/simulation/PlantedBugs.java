@@ -54,8 +54,8 @@ final class PlantedBugs {
             ".filter(sent -> sent instanceof LinkCommand.Update || sent instanceof LinkCommand.Adopt)"),
         new PlantedBug(
             "a restarted link drops the keys on their way home",
-            "shard.state.StateRecovery",
-            "updates.forEach(command -> state.links.sendCommand(shard, command));",
+            "shard.move.AdoptedKeys",
+            "returns.repeatReturns(home);",
             ""),
         new PlantedBug(
             "a home accepts the return of an earlier move",
@@ -96,11 +96,6 @@ final class PlantedBugs {
             "a forced home serves before the pools report",
             "shard.move.MovedKeys",
             "isSuspended = isAwaitingAnyPool();",
-            ""),
-        new PlantedBug(
-            "a restarted link does not repeat returns",
-            "shard.move.AdoptedKeys",
-            "returns.repeatReturns(home);",
             ""),
         new PlantedBug(
             "a delta omits the end of its base",

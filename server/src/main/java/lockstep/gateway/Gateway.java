@@ -208,7 +208,8 @@ public final class Gateway implements Exchange.Listener {
                     new NodeAddress(
                         node.nodeId(),
                         node.address(),
-                        directory.findResolvedAddress(node.nodeId()), node.zone()))
+                        directory.findResolvedAddress(node.nodeId()),
+                        node.zone()))
             .toList(),
         List.of(routes));
   }

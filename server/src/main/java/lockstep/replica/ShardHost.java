@@ -475,7 +475,8 @@ public final class ShardHost {
     } else if (current.getRecovery().isUnchosen(route)) {
       Member own = findOwnMember(route.membership());
       if (own != null && own.replicaId() == replicaId) {
-        // Restarted peers take a deleted replica for proof of a later membership, and wait for that.
+        // Restarted peers take a deleted replica for proof of a later membership, and wait for
+        // that.
         requestReplacement(route, own);
       } else if (canReplaceReplica()
           && context.getServices().admission().tryAdmitSnapshot(0, getUsage().stateBytes())) {
@@ -516,7 +517,7 @@ public final class ShardHost {
     }
     if (member.replicaId() <= identity.getReplicaId()) {
       if (Epochs.getRecoveryId(member.replicaId())
-              == Epochs.getRecoveryId(identity.getReplicaId())) {
+          == Epochs.getRecoveryId(identity.getReplicaId())) {
         requestReplacement(route, member);
       }
     } else if (member.isVoter()) {
@@ -532,7 +533,9 @@ public final class ShardHost {
 
   private void requestReplacement(Route route, Member member) {
     if (route.leader() != null) {
-      context.getBatch().addMessage(route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
+      context
+          .getBatch()
+          .addMessage(route.leader(), new ReplicaMessage.ReplicaGone(shard, member.replicaId()));
     }
   }
 

@@ -131,13 +131,14 @@ public final class WriteAdmission {
 
   /** Returns whether {@code bytes} may be written at {@code offset} of a fetched snapshot. */
   public boolean tryAdmitSnapshot(long offset, long bytes) {
-    return tryAdmitCatchUp(bytes, getMinFreeBytes(offset + bytes <= thresholds.smallSnapshotBytes(), 0));
+    return tryAdmitCatchUp(
+        bytes, getMinFreeBytes(offset + bytes <= thresholds.smallSnapshotBytes(), 0));
   }
 
   private long getMinFreeBytes(boolean isSmall, long newFileBytes) {
     return isSmall
-            ? thresholds.smallCatchUpBytes() + newFileBytes
-            : thresholds.largeCatchUpBytes() + segmentBytes;
+        ? thresholds.smallCatchUpBytes() + newFileBytes
+        : thresholds.largeCatchUpBytes() + segmentBytes;
   }
 
   private synchronized boolean tryAdmitCatchUp(long bytes, long minFreeBytes) {

@@ -159,7 +159,8 @@ class HostNameTest {
   /** Publishes the names of the servers in {@code hostIndexesByNode}, as a cluster's DNS does. */
   private void publishNames(Map<Integer, Integer> hostIndexesByNode) throws IOException {
     List<String> lines = new ArrayList<>();
-    hostIndexesByNode.forEach((nodeId, index) -> lines.add("127.0.1." + index + " " + getHostName(nodeId)));
+    hostIndexesByNode.forEach(
+        (nodeId, index) -> lines.add("127.0.1." + index + " " + getHostName(nodeId)));
     replaceHostsFile(lines);
   }
 
@@ -175,9 +176,10 @@ class HostNameTest {
     configuration.createMarkerStore().delete();
     ServerProcess server = new ServerProcess(files, options, nodeId, NODE_COUNT);
     servers.add(server);
-    try (ClusterAdmin admin = new ClusterAdmin(List.of(configuration.nodeOptions().listenAddress()))) {
- admin.awaitSeedsListening();
-}
+    try (ClusterAdmin admin =
+        new ClusterAdmin(List.of(configuration.nodeOptions().listenAddress()))) {
+      admin.awaitSeedsListening();
+    }
     return server;
   }
 
@@ -195,7 +197,9 @@ class HostNameTest {
       names.add(getHostName(nodeId) + ":" + port);
     }
     String serverList = String.join(",", names);
-    String[] awaitHealthy = {Main.class.getName(), "status", "--servers", serverList, "--wait-healthy-s", "120"};
+    String[] awaitHealthy = {
+      Main.class.getName(), "status", "--servers", serverList, "--wait-healthy-s", "120"
+    };
     runJava(Main.class.getName(), "init", "--servers", serverList, "--shards", "2");
     runJava(awaitHealthy);
     Process client = startJava(CountingClient.class.getName(), serverList);
@@ -207,14 +211,20 @@ class HostNameTest {
     Polling.waitUntil(
         "node 0 to notice the failure",
         Duration.ofMinutes(2),
-        () -> Files.readString(files.getLogFile(0)).matches("(?s).*node 2 is up.*node 2 at \\S+ is down.*") ? null : "no log line");
+        () ->
+            Files.readString(files.getLogFile(0))
+                    .matches("(?s).*node 2 is up.*node 2 at \\S+ is down.*")
+                ? null
+                : "no log line");
     servers.get(0).terminate();
     publishNames(Map.of(1, 2, 2, 3));
     startPod(options, 0, 3, port);
     publishNames(Map.of(0, 3, 1, 2, 2, 3));
     assertThat(increment(client)).isEqualTo("3");
 
-    FileTrees.deleteRecursively(ServerConfiguration.parse(ConfigurationFile.read(files.getConfigurationFile(2))).dataDirectory());
+    FileTrees.deleteRecursively(
+        ServerConfiguration.parse(ConfigurationFile.read(files.getConfigurationFile(2)))
+            .dataDirectory());
     startPod(options, 2, 4, port);
     publishNames(Map.of(0, 3, 1, 2, 2, 4));
     runJava(awaitHealthy);

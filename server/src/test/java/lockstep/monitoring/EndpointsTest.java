@@ -26,7 +26,8 @@ class EndpointsTest {
 
   @ParameterizedTest
   @CsvSource({"29, 200, ok", "30, 503, the disk has completed no sync for 30 s"})
-  void livenessFailsAfterALongStallOfTheDisk(int stallSeconds, int expectedCode, String expectedText) {
+  void livenessFailsAfterALongStallOfTheDisk(
+      int stallSeconds, int expectedCode, String expectedText) {
     Endpoints endpoints =
         new Endpoints(new StalledNode(Duration.ofSeconds(stallSeconds)), null, null, Runnable::run);
 

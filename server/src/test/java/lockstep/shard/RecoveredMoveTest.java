@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.ShardState;
 import org.junit.jupiter.api.BeforeEach;
@@ -291,6 +292,25 @@ class RecoveredMoveTest {
       forceShard(HOME, homeSurvivor, 1);
     }
     checkKey(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatReplacesALostKeyHasItsTtl(boolean isWatched) {
+    if (isWatched) {
+      fixture.connect(HOME).call(new Operation.Watch(key));
+    }
+    StateMachine survivor = copyState(POOL);
+    advanceTo(Stage.ADOPT_APPLIED);
+    fixture.connect(POOL).transact(List.of(key), run -> run.setTtl(key, 2000));
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEqualTo(expected);
+    forceShard(POOL, survivor, 1);
+
+    fixture.advanceTime(Duration.ofMillis(1500));
+    assertThat(fixture.readValue(key)).isEqualTo(expected);
+    fixture.advanceTime(Duration.ofMillis(1500));
+    assertThat(fixture.readValue(key)).isEmpty();
   }
 
   @Test

@@ -81,7 +81,8 @@ final class GatewaySelector {
 
   void setNodes(List<NodeAddress> nodes) {
     boolean isFirstView = candidates.isEmpty();
-    candidates.removeIf(candidate -> nodes.stream().noneMatch(node -> node.nodeId() == candidate.nodeId));
+    candidates.removeIf(
+        candidate -> nodes.stream().noneMatch(node -> node.nodeId() == candidate.nodeId));
     for (NodeAddress node : nodes) {
       Candidate candidate = findCandidate(node.nodeId());
       if (candidate == null) {

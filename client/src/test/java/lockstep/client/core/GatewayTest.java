@@ -66,11 +66,15 @@ class GatewayTest {
     ScriptedCluster zoned = new ScriptedCluster(1);
     zoned.isForwarding = true;
     zoned.acceptsDirectTraffic = false;
-    zoned.zones = ScriptedCluster.NODE_IDS.stream().map(id -> id == soleNodeId ? "a" : "b").toList();
+    zoned.zones =
+        ScriptedCluster.NODE_IDS.stream().map(id -> id == soleNodeId ? "a" : "b").toList();
     var unused = zoned.client.connect(NO_TIMEOUT);
     zoned.advanceMillis(5000);
 
-    assertThat(zoned.servers).filteredOn(Server::isConnected).hasSize(2).contains(zoned.servers.get(soleNodeId));
+    assertThat(zoned.servers)
+        .filteredOn(Server::isConnected)
+        .hasSize(2)
+        .contains(zoned.servers.get(soleNodeId));
   }
 
   @Test

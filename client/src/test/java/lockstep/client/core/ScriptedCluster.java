@@ -291,7 +291,8 @@ final class ScriptedCluster implements EventLoop, Network {
                             new NodeAddress(
                                 id,
                                 getAddress(id),
-                                reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null, zones.get(id)))
+                                reportsResolvedAddresses ? new Address("ip-" + id, 7400) : null,
+                                zones.get(id)))
                     .toList(),
                 IntStream.range(0, shardCount)
                     .mapToObj(

@@ -189,7 +189,8 @@ final class ForcedRecoveryFault {
     List<SimulatedServer> others = new ArrayList<>(survivors);
     others.remove(stale);
     long duration = profile.scaleDuration(scheduler.drawLogUniform(SECOND, 3 * SECOND));
-    networkFaults.separateServers(List.of(stale), others, /* isOneWay= */ false, duration + MILLISECOND);
+    networkFaults.separateServers(
+        List.of(stale), others, /* isOneWay= */ false, duration + MILLISECOND);
     cluster.getRandomMoves().moveOften();
     context.scheduleBursts(duration);
     scheduler.runFor(duration);

@@ -298,7 +298,9 @@ class LostWritesTest {
     SimulatedServer follower = servers.get(nodes.getLeader(0).equals(servers.get(1)) ? 2 : 1);
 
     returning.endOutage();
-    for (int count = 0; count < 5000 && nodes.getReplicaStatus(returning, 0).role() != ReplicaRole.DIVERGED; count++) {
+    for (int count = 0;
+        count < 5000 && nodes.getReplicaStatus(returning, 0).role() != ReplicaRole.DIVERGED;
+        count++) {
       nodes.scheduler.runFor(MILLISECOND);
     }
     assertThat(nodes.getReplicaStatus(returning, 0).role()).isEqualTo(ReplicaRole.DIVERGED);

@@ -287,7 +287,9 @@ final class ProblemFinder {
     int replicaCount = status.descriptor().replicaCount();
     Map<String, List<Integer>> nodeIdsByZone =
         nodes.stream()
-            .collect(groupingBy(NodeDescriptor::zone, TreeMap::new, mapping(NodeDescriptor::nodeId, toList())));
+            .collect(
+                groupingBy(
+                    NodeDescriptor::zone, TreeMap::new, mapping(NodeDescriptor::nodeId, toList())));
     if (nodeIdsByZone.size() == 1 || replicaCount == 1) {
       return;
     }
@@ -297,11 +299,14 @@ final class ProblemFinder {
               status.shards().stream()
                   .map(Shard::replicas)
                   .filter(replicas -> replicas.size() == replicaCount)
-                  .filter(replicas -> 2 * replicas.stream().filter(nodeIds::contains).count() > replicaCount)
+                  .filter(
+                      replicas ->
+                          2 * replicas.stream().filter(nodeIds::contains).count() > replicaCount)
                   .count();
           if (shardCount > 0) {
             addWarning(
-                "Zone %s has a majority of the replicas of %d shards, which would stop without it.".formatted(zone, shardCount),
+                "Zone %s has a majority of the replicas of %d shards, which would stop without it."
+                    .formatted(zone, shardCount),
                 "Replicas spread by themselves if servers with room run in three zones.");
           }
         });

@@ -156,7 +156,13 @@ public sealed interface LinkCommand {
 
   /** Brings the home's copy to {@code version}. {@code image} is null if it lacks no write. */
   @Tag(163)
-  record Copy(ObjectName key, long moveId, long version, long nonce, @Nullable KeyImage image)
+  record Copy(
+      ObjectName key,
+      long moveId,
+      long version,
+      long nonce,
+      @Nullable KeyImage image,
+      TimeToLive ttl)
       implements Update {}
 
   /** A write of a watched key. It turns the previous version of the copy into {@code version}. */

@@ -192,7 +192,7 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
   }
 
   /** Brings the home's copy of {@code name} up to date, and answers its refresh with that nonce. */
-  public void sendCopy(ObjectName name, long nonce) {
+  public void sendCopy(ObjectName name, long nonce, long clockMillis) {
     AdoptedKey key = requireNonNull(keys.get(name), "adopted key");
     KeyImage image = null;
     if (key.lag != Lag.NONE) {
@@ -201,7 +201,15 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
       key.lag = Lag.NONE;
       key.version++;
     }
-    links.sendCommand(key.home, new LinkCommand.Copy(name, key.moveId, key.version, nonce, image));
+    links.sendCommand(
+        key.home,
+        new LinkCommand.Copy(
+            name,
+            key.moveId,
+            key.version,
+            nonce,
+            image,
+            objects.expiries.getRemainingTtl(name, clockMillis)));
     key.nonce = key.nonce == nonce ? NO_NONCE : key.nonce;
   }
 
@@ -213,11 +221,9 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
   @Override
   public void onWrite(ObjectWrite write) {
     AdoptedKey key = requireNonNull(keys.get(write.name()));
-    if (write instanceof ObjectWrite.SetTtl) {
-      return;
-    } else if (key.isMirrored && key.lag == Lag.NONE && canMirror(key)) {
+    if (key.isMirrored && key.lag == Lag.NONE && canMirror(key)) {
       mirrorWrite(key, write);
-    } else if (key.lag != Lag.DELETION) {
+    } else if (key.lag != Lag.DELETION && !(write instanceof ObjectWrite.SetTtl)) {
       key.lag = write instanceof ObjectWrite.Delete ? Lag.DELETION : Lag.WRITES;
     }
   }

@@ -57,16 +57,23 @@ public final class MovedKeys {
   /**
    * @param moveId increases with each move from this home
    * @param version counts the updates of the copy in this move, or is {@link #UNKNOWN_VERSION}
+   * @param ttl that of the copy. It runs at the pool, and starts here only if the pool loses the
+   *     key
    */
-  private record Move(ObjectName key, int pool, long moveId, long version, Status status) {
-    Move withVersion(long newVersion) {
-      return new Move(key, pool, moveId, newVersion, status);
+  private record Move(
+      ObjectName key, int pool, long moveId, long version, Status status, TimeToLive ttl) {
+    Move(ObjectName key, int pool, long moveId, long version, Status status) {
+      this(key, pool, moveId, version, status, TimeToLive.UNLIMITED);
+    }
+
+    Move withCopy(long newVersion, TimeToLive newTtl) {
+      return new Move(key, pool, moveId, newVersion, status, newTtl);
     }
 
     Move asUnconfirmed() {
       return status == Status.RETURNED
           ? this
-          : new Move(key, pool, moveId, version, Status.UNCONFIRMED);
+          : new Move(key, pool, moveId, version, Status.UNCONFIRMED, ttl);
     }
   }
 
@@ -216,8 +223,14 @@ public final class MovedKeys {
             : objects.canApply(mirror.write());
     if (hasBase && mirror.version() == move.version() + 1) {
       images.installBundle(mirror.bundle());
-      objects.applyWrite(mirror.write());
-      moves.put(move.key(), move.withVersion(mirror.version()));
+      TimeToLive ttl =
+          mirror.write() instanceof ObjectWrite.Delete ? TimeToLive.UNLIMITED : move.ttl();
+      if (mirror.write() instanceof ObjectWrite.SetTtl setTtl) {
+        ttl = setTtl.ttl();
+      } else {
+        objects.applyWrite(mirror.write());
+      }
+      moves.put(move.key(), move.withCopy(mirror.version(), ttl));
     }
   }
 
@@ -227,7 +240,7 @@ public final class MovedKeys {
         && copy.version() > move.version()
         && images.hasBundle(image.object(), image.bundle())) {
       updateCopy(move.key(), image);
-      moves.put(move.key(), move.withVersion(copy.version()));
+      moves.put(move.key(), move.withCopy(copy.version(), copy.ttl()));
     }
   }
 
@@ -296,7 +309,8 @@ public final class MovedKeys {
                 && move.moveId() == adoption.moveId()
                 && move.version() == adoption.version();
         long version = hasVersion ? adoption.version() : UNKNOWN_VERSION;
-        moves.put(key, new Move(key, pool, adoption.moveId(), version, Status.CONFIRMED));
+        TimeToLive ttl = move == null ? TimeToLive.UNLIMITED : move.ttl();
+        moves.put(key, new Move(key, pool, adoption.moveId(), version, Status.CONFIRMED, ttl));
         objects.applyWrite(new ObjectWrite.SetTtl(key, TimeToLive.UNLIMITED));
       }
     }
@@ -317,6 +331,11 @@ public final class MovedKeys {
 
   /** Tells {@code pool} which keys it keeps. The copies of its other keys become the objects. */
   private void confirmKeys(int pool) {
+    for (Move move : moves.values()) {
+      if (move.pool() == pool && move.status() == Status.UNCONFIRMED) {
+        objects.applyWrite(new ObjectWrite.SetTtl(move.key(), move.ttl()));
+      }
+    }
     moves.values().removeIf(move -> move.pool() == pool && move.status() != Status.CONFIRMED);
     List<LinkCommand.Confirmation> confirmations =
         moves.values().stream()

@@ -414,7 +414,7 @@ public sealed interface Command {
   record SendCopy(ObjectName key, long nonce) implements Command {
     @Override
     public void applyTo(ShardState state) {
-      state.adoptedKeys.sendCopy(key, nonce);
+      state.adoptedKeys.sendCopy(key, nonce, state.channels.delays.getClockMillis());
     }
   }
 

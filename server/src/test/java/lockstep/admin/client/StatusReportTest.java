@@ -107,18 +107,33 @@ class StatusReportTest {
     ClusterDescriptor descriptor =
         DESCRIPTOR.merge(
             DESCRIPTOR.nodes().stream()
-                .map(node -> new NodeDescriptor(node.nodeId(), node.address(), zones.split(" ", -1)[node.nodeId()], node.state(), 1))
+                .map(
+                    node ->
+                        new NodeDescriptor(
+                            node.nodeId(),
+                            node.address(),
+                            zones.split(" ", -1)[node.nodeId()],
+                            node.state(),
+                            1))
                 .toList());
-    List<MemberStatus> members = NODE_IDS.stream().map(id -> new MemberStatus(id, true, true)).toList();
+    List<MemberStatus> members =
+        NODE_IDS.stream().map(id -> new MemberStatus(id, true, true)).toList();
     List<NodeStatus> answers =
-        NODE_IDS.stream().map(id -> createStatus(id, id == 0 ? LEADER : FOLLOWER, members, null)).toList();
+        NODE_IDS.stream()
+            .map(id -> createStatus(id, id == 0 ? LEADER : FOLLOWER, members, null))
+            .toList();
 
-    StatusReport report = StatusReport.create(ClusterStatus.merge(descriptor, answers, Map.of()), "");
+    StatusReport report =
+        StatusReport.create(ClusterStatus.merge(descriptor, answers, Map.of()), "");
 
     assertThat(report.healthy()).isTrue();
     assertThat(report.problems())
         .hasSize(expectedProblemCount)
-        .allMatch(problem -> problem.description().startsWith("Zone b has a majority of the replicas of 1 shards"));
+        .allMatch(
+            problem ->
+                problem
+                    .description()
+                    .startsWith("Zone b has a majority of the replicas of 1 shards"));
   }
 
   @Test
