@@ -33,6 +33,9 @@ public interface LinkPolicy {
     return null;
   }
 
+  /** {@code delta} is 1 when a stored comparator starts on this thread, and -1 when it ends. */
+  default void countComparatorCall(int delta) {}
+
   /** Receives a log entry of running code; see {@link CallerOutputs}. */
   default void emitOutput(List<?> output) {
     CallerOutputs.emitOutput(output);

@@ -58,7 +58,15 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
     }
     Comparator<Object> comparator = (Comparator<Object>) values[0];
     if (bundle == null && call.genericLayouts().isEmpty()) {
-      return comparator;
+      // A composition of built-in functions can use handles too.
+      return (first, second) -> {
+        policy.countComparatorCall(1);
+        try {
+          return comparator.compare(first, second);
+        } finally {
+          policy.countComparatorCall(-1);
+        }
+      };
     }
     ValueCodec source = new ValueCodec(handleResolver, elementResolver);
     Associative bindings = values.length > 1 && values[1] instanceof Associative map ? map : null;
@@ -67,6 +75,7 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
     return (first, second) -> {
       // The order must not depend on the process that looks a key up.
       CallerLocale previousLocale = policy.replaceLocale(linked.getLocale());
+      policy.countComparatorCall(1);
       try {
         return compareWithBindings(
             comparator,
@@ -74,6 +83,7 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
             linked.convertValue(first, source, call),
             linked.convertValue(second, source, call));
       } finally {
+        policy.countComparatorCall(-1);
         policy.replaceLocale(previousLocale);
       }
     };

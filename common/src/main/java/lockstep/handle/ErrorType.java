@@ -18,6 +18,8 @@ public enum ErrorType {
 
   /** The client does not hold the delivery: it was acknowledged or given to another taker. */
   DELIVERY_REVOKED("delivery-revoked", "conflict"),
+  /** The client lacks a permission; see {@link ForbiddenException}. */
+  FORBIDDEN("forbidden", "forbidden"),
 
   /** A snapshot is closed or expired, or the servers have dropped it. A new one can be taken. */
   SNAPSHOT_LOST("snapshot-lost", "interrupted"),

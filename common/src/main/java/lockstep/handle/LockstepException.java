@@ -40,6 +40,13 @@ public class LockstepException extends ExceptionInfo {
     return new LockstepException(ErrorType.valueOf(kind.name()), message);
   }
 
+  /** As {@link #fromFailure(FailureKind, String)}, also for a denial. */
+  public static LockstepException fromFailure(Result.Failed failure) {
+    return failure.kind() == FailureKind.FORBIDDEN
+        ? new ForbiddenException(failure.message(), failure)
+        : fromFailure(failure.kind(), failure.message());
+  }
+
   /** Returns the protocol form of an exception that was thrown on a server. */
   public Result.Failed toFailure() {
     return new Result.Failed(FailureKind.valueOf(type.name()), String.valueOf(getMessage()));

@@ -7,5 +7,7 @@ public enum FailureKind {
   FUNCTION_REJECTED,
   LIMIT_EXCEEDED,
   NOT_FOUND,
-  DELIVERY_REVOKED
+  DELIVERY_REVOKED,
+  /** The client lacks a permission. {@link Result.Failed#exception} has the name in UTF-8. */
+  FORBIDDEN
 }

@@ -198,4 +198,13 @@ public sealed interface ServerMessage {
    */
   @Tag(21)
   record AttachRefused(int shard, String reason) implements ServerMessage {}
+
+  /** Answers a {@link ClientMessage.Query} for which the client lacks a permission. */
+  @Tag(230)
+  record ReadDenied(int shard, long readId, Result.Failed denial) implements ServerMessage {}
+
+  /** The session gets no further events of {@code name}, which it may no longer read. */
+  @Tag(231)
+  record WatchDenied(int shard, long sessionId, ObjectName name, Result.Failed denial)
+      implements ServerMessage {}
 }

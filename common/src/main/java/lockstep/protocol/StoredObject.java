@@ -1,5 +1,7 @@
 package lockstep.protocol;
 
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of an atom or a ref. {@code value} and {@code metadata} are encoded values. */
@@ -15,5 +17,15 @@ public record StoredObject(
     return value.length
         + (validator == null ? 0 : validator.payload().length)
         + (metadata == null ? 0 : metadata.length);
+  }
+
+  /** Compares the encoded validators. An absent {@code other} has none. */
+  public boolean hasSameValidator(@Nullable StoredObject other) {
+    Call otherValidator = other == null ? null : other.validator;
+    if (validator == null || otherValidator == null) {
+      return validator == null && otherValidator == null;
+    }
+    return Objects.equals(validator.bundleId(), otherValidator.bundleId())
+        && Arrays.equals(validator.payload(), otherValidator.payload());
   }
 }

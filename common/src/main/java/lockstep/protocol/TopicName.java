@@ -243,4 +243,29 @@ public record TopicName(
         + (subscription.isEmpty() ? "" : "/" + subscription)
         + (hasPartition ? "#" + partition : "");
   }
+
+  /** Returns the UTF-8 name of the topic of {@code name}, or its own bytes if it has none. */
+  public static byte[] getOwnerBytes(ObjectName name) {
+    byte[] bytes = name.getBytes();
+    return findKind(name) == null
+        ? bytes
+        : Arrays.copyOfRange(bytes, HEADER_BYTES, getTopicEnd(bytes));
+  }
+
+  /**
+   * Returns {@code topic/subscription} in UTF-8, or null unless {@code name} has a subscription.
+   */
+  public static byte @Nullable [] findSubscriptionPath(ObjectName name) {
+    Kind kind = findKind(name);
+    if (kind != Kind.SUBSCRIPTION && kind != Kind.FEED) {
+      return null;
+    }
+    byte[] bytes = name.getBytes();
+    int topicEnd = getTopicEnd(bytes);
+    return ByteBuffer.allocate(bytes.length - HEADER_BYTES + 1)
+        .put(bytes, HEADER_BYTES, topicEnd - HEADER_BYTES)
+        .put((byte) '/')
+        .put(bytes, topicEnd, bytes.length - topicEnd)
+        .array();
+  }
 }

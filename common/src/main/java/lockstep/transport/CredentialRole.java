@@ -38,4 +38,9 @@ public enum CredentialRole {
     }
     return "CN=" + holderName + ",OU=" + getLabel();
   }
+
+  /** Returns the name in {@code principal}, which has a role, or "" if that is null. */
+  public static String parseHolderName(@Nullable String principal) {
+    return principal == null ? "" : principal.substring("CN=".length(), principal.indexOf(','));
+  }
 }

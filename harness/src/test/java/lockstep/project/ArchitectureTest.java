@@ -67,11 +67,11 @@ class ArchitectureTest {
   /** Each uses only those after it. A dot stands for the classes of the parent package. */
   private static final List<String> SHARD_LAYERS =
       splitNames(
-          "machine legacy leader . inspection state cut routing ordering move transaction link topic channel object expiry session snapshot collection");
+          "machine legacy leader . inspection state cut routing ordering move transaction link access topic channel object expiry session snapshot collection");
 
   private static final List<String> LEADER_LAYERS =
       splitNames(
-          ". transaction.participant transaction.origin transaction.coordinator object cut channel topic watch routing move ordering session link term");
+          ". policy transaction.participant transaction.origin transaction.coordinator object cut channel topic watch routing move ordering session link term access");
 
   private static final int MAX_CYCLE_CLASS_COUNT = 8;
 

@@ -2,6 +2,7 @@ package lockstep.admin;
 
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.wire.Tag;
 
@@ -78,4 +79,8 @@ public sealed interface AdminRequest {
   /** A step of a backup, a restore or a forced recovery. */
   @Tag(20)
   record Recover(RecoveryRequest step) implements AdminRequest {}
+
+  /** Passes {@code changed} to the leader of shard 0; does not wait, and may have no effect. */
+  @Tag(230)
+  record ChangePolicy(AccessPolicy changed) implements AdminRequest {}
 }

@@ -43,6 +43,16 @@ public interface TransactionInput {
   /** Receives the next result of {@link #getRecordedValues}, after a run that has called that. */
   default void setRecordedValues(RecordedValues values) {}
 
+  /** Returns the name in the caller's certificate, or "" without TLS. */
+  default String getPrincipal() {
+    return "";
+  }
+
+  /** Returns null if no name is protected. The other methods make their own checks. */
+  default @Nullable AccessCheck getAccessCheck() {
+    return null;
+  }
+
   /** Whether a run may put on a channel. */
   enum PutAccess {
     OPEN,

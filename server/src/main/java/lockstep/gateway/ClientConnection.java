@@ -10,6 +10,7 @@ import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ServerMessage.GatewayStatus;
 import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
+import lockstep.transport.CredentialRole;
 import lockstep.transport.EventLoop;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
@@ -68,7 +69,11 @@ public final class ClientConnection implements InboundSession {
     undecoded = memory.openAccount(MemoryBudget.Use.INPUTS);
     frames = new ClientFrames(connection, () -> gateway.scheduleFlush(this));
     upstreams =
-        new Upstreams(id, host, gateway.getOutbox(), memory.openAccount(MemoryBudget.Use.INPUTS));
+        new Upstreams(
+            new ClientEvent.Opened(
+                id, host, CredentialRole.parseHolderName(connection.getPeerPrincipal())),
+            gateway.getOutbox(),
+            memory.openAccount(MemoryBudget.Use.INPUTS));
   }
 
   @Override

@@ -13,7 +13,7 @@ sealed interface ClientEvent {
 
   /** Precedes the client's first message on each connection between the two nodes. */
   @Tag(0)
-  record Opened(long clientId, String host) implements ClientEvent {}
+  record Opened(long clientId, String host, String principal) implements ClientEvent {}
 
   /** The client's connection to the gateway has ended. */
   @Tag(1)

@@ -37,6 +37,7 @@ public final class ForwardedClient implements ClientEndpoint {
 
   private final ForwardedClients.Host loop;
   private final String host;
+  private final String principal;
   private final boolean isRemote;
   private final ArrayDeque<Packet> backlog = new ArrayDeque<>(0);
 
@@ -68,13 +69,13 @@ public final class ForwardedClient implements ClientEndpoint {
       ForwardedClients.Host loop,
       ClientScheduler scheduler,
       int gatewayNodeId,
-      long clientId,
-      String host) {
+      ClientEvent.Opened opening) {
     this.loop = loop;
-    this.host = host;
+    host = opening.host();
+    principal = opening.principal();
     share = scheduler.createShare(this::runNextWork);
     isRemote = gatewayNodeId != loop.getOwnNodeId();
-    output = new ForwardedOutput(loop, gatewayNodeId, clientId);
+    output = new ForwardedOutput(loop, gatewayNodeId, opening.clientId());
     waitingInputs = loop.getMemory().openAccount(MemoryBudget.Use.INPUTS);
     lastActivityNanos = loop.nanoTime();
   }
@@ -121,6 +122,11 @@ public final class ForwardedClient implements ClientEndpoint {
   @Override
   public String getHost() {
     return host;
+  }
+
+  @Override
+  public String getPrincipal() {
+    return principal;
   }
 
   @Override

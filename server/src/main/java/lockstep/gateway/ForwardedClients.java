@@ -140,10 +140,7 @@ public final class ForwardedClients {
     if (event instanceof ClientEvent.Opened opened) {
       clientsByGateway
           .computeIfAbsent(gatewayNodeId, (int unused) -> new Long2ObjectLinkedOpenHashMap<>())
-          .put(
-              opened.clientId(),
-              new ForwardedClient(
-                  host, scheduler, gatewayNodeId, opened.clientId(), opened.host()));
+          .put(opened.clientId(), new ForwardedClient(host, scheduler, gatewayNodeId, opened));
     } else if (event instanceof ClientEvent.Closed closed) {
       disconnectClient(getClient(gatewayNodeId, closed.clientId()));
       clientsByGateway.get(gatewayNodeId).remove(closed.clientId());

@@ -31,7 +31,7 @@ final class Upstreams {
   }
 
   private final long clientId;
-  private final String host;
+  private final ClientEvent.Opened opening;
   private final Outbox outbox;
   private final MemoryAccount unhandled;
   private final Int2ObjectMap<Upstream> upstreamsByNode = new Int2ObjectLinkedOpenHashMap<>();
@@ -39,9 +39,9 @@ final class Upstreams {
   private long bytesSinceCredit;
   private boolean isCreditScheduled;
 
-  Upstreams(long clientId, String host, Outbox outbox, MemoryAccount unhandled) {
-    this.clientId = clientId;
-    this.host = host;
+  Upstreams(ClientEvent.Opened opening, Outbox outbox, MemoryAccount unhandled) {
+    clientId = opening.clientId();
+    this.opening = opening;
     this.outbox = outbox;
     this.unhandled = unhandled;
   }
@@ -68,7 +68,7 @@ final class Upstreams {
     if (upstream == null) {
       upstream = new Upstream();
       upstreamsByNode.put(nodeId, upstream);
-      sendEvent(outbox, nodeId, new ClientEvent.Opened(clientId, host));
+      sendEvent(outbox, nodeId, opening);
     }
     lastNodeId = nodeId;
     int cost = computeCost(length);

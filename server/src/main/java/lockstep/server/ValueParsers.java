@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parsers of configuration values. The message of each error says what is expected. */
-final class ValueParsers {
+public final class ValueParsers {
   private static final Pattern SIZE =
       Pattern.compile("(\\d{1,7})\\s*(KiB|MiB|GiB)", Pattern.CASE_INSENSITIVE);
   private static final List<String> SIZE_UNITS = List.of("kib", "mib", "gib");
@@ -36,7 +36,7 @@ final class ValueParsers {
   }
 
   /** Returns a parser of byte counts such as {@code 64MiB}, with bounds in the same notation. */
-  static Function<String, Long> createSizeParser(String minimum, String maximum) {
+  public static Function<String, Long> createSizeParser(String minimum, String maximum) {
     return text -> {
       long byteCount = parseSize(text);
       if (byteCount < parseSize(minimum) || byteCount > parseSize(maximum)) {

@@ -31,6 +31,11 @@ public interface ClientEndpoint {
     return "";
   }
 
+  /** Returns the name in the client's certificate, or "" without TLS. */
+  default String getPrincipal() {
+    return "";
+  }
+
   /** Returns how long {@code message}, which has a deadline, has been queued since it was sent. */
   long measureAgeMillis(ClientMessage.Timed message);
 

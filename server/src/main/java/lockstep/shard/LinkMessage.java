@@ -9,6 +9,7 @@ import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.UnadmittedPuts;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.Footprint;
@@ -124,6 +125,7 @@ public sealed interface LinkMessage {
   @Tag(34)
   record Forward(
       RequestId request,
+      String principal,
       int forwardNumber,
       Call call,
       Footprint footprint,
@@ -228,6 +230,24 @@ public sealed interface LinkMessage {
   /** Returns the fields of a {@link Ping}. */
   @Tag(122)
   record Pong(long term, long sentNanos) implements LinkMessage {}
+
+  /** A message about grants and quotas, between shard 0 and another. */
+  sealed interface Access extends LinkMessage {}
+
+  /** The sender's committed copy. It is repeated until {@link PolicyLogged} covers it. */
+  @Tag(230)
+  record Policy(AccessPolicy policy) implements Access {}
+
+  /** Answers {@link Policy} with the revision that the sender has committed. */
+  @Tag(231)
+  record PolicyLogged(long revision) implements Access {}
+
+  /**
+   * What is stored under each quota of {@code revision}: on the sender or, if that is shard 0, on
+   * all shards but the receiver. It is a hint.
+   */
+  @Tag(232)
+  record QuotaUsage(long revision, List<Long> byteCounts) implements Access {}
 
   /**
    * What an attempt may read on a participant.

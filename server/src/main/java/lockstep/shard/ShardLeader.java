@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.topic.SegmentDrop;
@@ -39,6 +40,12 @@ public interface ShardLeader {
    * them. Returns null if the segment is not retained.
    */
   @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun);
+
+  /**
+   * On shard 0, logs {@code changed} with the next revision. It has the revision that it was
+   * derived from, and is ignored if the shard has a later one.
+   */
+  void changePolicy(AccessPolicy changed);
 
   /** Returns up to {@code limit} objects that are released to a shard that is unreachable. */
   List<ObjectName> findStuckKeys(int limit);

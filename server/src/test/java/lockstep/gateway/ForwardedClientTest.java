@@ -37,7 +37,7 @@ class ForwardedClientTest implements ForwardedClients.Host {
   private long nowNanos;
   private final ClientScheduler scheduler = new ClientScheduler(this);
   private final ForwardedClient client =
-      new ForwardedClient(this, scheduler, GATEWAY_NODE_ID, 1, "host");
+      new ForwardedClient(this, scheduler, GATEWAY_NODE_ID, new ClientEvent.Opened(1, "host", ""));
 
   @Test
   void pausedLeaderGetsOneMessageAndDelaysNoOtherShard() {

@@ -86,7 +86,7 @@ class ResharderTest {
     assertThat(Arrays.stream(ShardState.class.getDeclaredFields()).map(Field::getName))
         .as("Resharder must copy a new table, unless it is empty in a resolved state")
         .containsExactlyInAnyOrder(
-            ("shard shardCount version bundles channels objects topics channelRequests"
+            ("shard shardCount version bundles channels objects topics access channelRequests"
                     + " sessions watches heldPuts links claims coordinator participant"
                     + " movedKeys adoptedKeys cuts")
                 .split(" "));

@@ -70,7 +70,12 @@ final class ShardFixture {
 
   /** Returns a new client with an open session on {@code shard}. */
   TestClient connect(int shard) {
+    return connect(shard, "");
+  }
+
+  TestClient connect(int shard, String principal) {
     TestClient client = new TestClient(this, shard, new SessionNonce(1, clients.size()));
+    client.principal = principal;
     clients.add(client);
     client.attach();
     shards.get(shard).commit();

@@ -64,6 +64,11 @@ final class TestClient {
     }
 
     @Override
+    public String getPrincipal() {
+      return principal;
+    }
+
+    @Override
     public int countSimultaneousDisconnections() {
       return simultaneousDisconnectionCount;
     }
@@ -127,6 +132,7 @@ final class TestClient {
   final TreeMap<Long, ClientMessage.ShardMessage> unanswered = new TreeMap<>();
   Connection connection = new Connection();
   String host = "client-host";
+  String principal = "";
   boolean isDetached;
   long sessionId;
   long takerEpoch;

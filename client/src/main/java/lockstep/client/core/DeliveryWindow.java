@@ -190,8 +190,7 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
             failed.kind() == FailureKind.NOT_FOUND
                 ? WindowHandler::handleDrained
                 : windowHandler ->
-                    windowHandler.handleFailure(
-                        RequestFailure.createLimitExceeded(failed.message())));
+                    windowHandler.handleFailure(RequestFailure.createRefused(failed)));
       } else {
         submitSize();
       }

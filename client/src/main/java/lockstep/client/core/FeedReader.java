@@ -7,6 +7,7 @@ import lockstep.client.session.CommandQueue;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -197,8 +198,10 @@ final class FeedReader {
         hasBacklog |= notice.hasMoreValues();
       } else if (result instanceof Result.Notified) {
         releaseNotices(1);
-      } else if (isCurrent && result.isRefusal() && result instanceof Result.Failed failed) {
-        listener.handleFailure(RequestFailure.createLimitExceeded(failed.message()));
+      } else if (isCurrent
+          && result instanceof Result.Failed failed
+          && (result.isRefusal() || failed.kind() == FailureKind.FORBIDDEN)) {
+        listener.handleFailure(RequestFailure.createRefused(failed));
       } else if (isCurrent && !(result instanceof Result.WouldBlock)) {
         listener.handleEnd(FeedReader.this);
       }

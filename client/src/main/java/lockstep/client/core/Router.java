@@ -228,6 +228,12 @@ final class Router implements ConnectionPool.Listener {
       getCheckedShard(refusal.shard())
           .failRead(refusal.readId(), RequestFailure.createLimitExceeded(refusal.reason()));
       progressListener.run();
+    } else if (message instanceof ServerMessage.ReadDenied denied) {
+      getCheckedShard(denied.shard())
+          .failRead(denied.readId(), RequestFailure.createRefused(denied.denial()));
+      progressListener.run();
+    } else if (message instanceof ServerMessage.WatchDenied denied) {
+      getCheckedShard(denied.shard()).handleSessionMessage(source, message);
     } else if (message instanceof ServerMessage.ReadBlocked blocked) {
       getCheckedShard(blocked.shard())
           .failRead(blocked.readId(), RequestFailure.createUnreachable(blocked.unreachableShard()));

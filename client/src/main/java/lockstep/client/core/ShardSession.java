@@ -41,6 +41,10 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
       if (requests.isAttachedAs(event.sessionId())) {
         watches.handleEvent(event);
       }
+    } else if (message instanceof ServerMessage.WatchDenied denied) {
+      if (requests.isAttachedAs(denied.sessionId())) {
+        watches.handleDenial(denied);
+      }
     } else if (message instanceof ServerMessage.ChannelDrained drained) {
       if (requests.isAttachedAs(drained.sessionId())) {
         takers.handleDrained(drained);

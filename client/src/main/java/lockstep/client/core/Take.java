@@ -104,7 +104,7 @@ final class Take extends RoutedCommand implements Cancellable {
     if (failed.kind() == FailureKind.NOT_FOUND) {
       handler.handleDrained();
     } else {
-      handler.handleFailure(RequestFailure.createLimitExceeded(failed.message()));
+      handler.handleFailure(RequestFailure.createRefused(failed));
     }
   }
 }

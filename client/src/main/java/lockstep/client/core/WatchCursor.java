@@ -124,7 +124,9 @@ final class WatchCursor extends RoutedCommand implements Cancellable {
 
   @Override
   public void fail(RequestFailure failure) {
-    if (hasStarted() && failure.kind() == RequestFailure.Kind.CLIENT_REFUSED) {
+    if (hasStarted()
+        && (failure.kind() == RequestFailure.Kind.CLIENT_REFUSED
+            || failure.kind() == RequestFailure.Kind.FORBIDDEN)) {
       // No caller waits for a watch that has started.
       reportSuspension(failure);
     }

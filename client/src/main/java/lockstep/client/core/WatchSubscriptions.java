@@ -130,6 +130,17 @@ final class WatchSubscriptions {
     }
   }
 
+  /** The shard sends no further events, and keeps the subscription until it is removed. */
+  void handleDenial(ServerMessage.WatchDenied denied) {
+    Subscription subscription = subscriptions.get(denied.name());
+    if (subscription != null) {
+      subscription.confirmedWatches.forEach(
+          watch -> watch.fail(RequestFailure.createRefused(denied.denial())));
+      subscription.confirmedWatches.clear();
+      subscription.resubscribe();
+    }
+  }
+
   /** Subscribes again on the next session. Each watch gets one event for what it missed. */
   void handleSessionExpired() {
     unconfirmedDeletions.clear();
@@ -361,7 +372,7 @@ final class WatchSubscriptions {
           watch.resume(watching.version(), watching.value());
         }
       } else if (result instanceof Result.Failed failed && failed.kind() != FailureKind.NOT_FOUND) {
-        watch.fail(RequestFailure.createLimitExceeded(failed.message()));
+        watch.fail(RequestFailure.createRefused(failed));
       } else {
         watch.reportSkip(Long.MAX_VALUE);
         watch.reportAbsent();

@@ -15,6 +15,7 @@ import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.handle.ErrorType;
+import lockstep.handle.ForbiddenException;
 import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.ClientMessage;
@@ -262,7 +263,7 @@ public final class ClientRuntime {
       return result;
     }
     if (failure.kind() != FailureKind.THROWN) {
-      throw LockstepException.fromFailure(failure.kind(), failure.message());
+      throw LockstepException.fromFailure(failure);
     }
     byte[] exception = failure.exception();
     if (exception != null && decodeValue(exception) instanceof Throwable thrown) {
@@ -299,6 +300,8 @@ public final class ClientRuntime {
       return new LaggedException(subject, failure.missedCount());
     } else if (failure.kind() == RequestFailure.Kind.SNAPSHOT_LOST) {
       return new LockstepException(ErrorType.SNAPSHOT_LOST, message);
+    } else if (failure.denial() != null) {
+      return new ForbiddenException(message, failure.denial());
     }
     ErrorType type =
         failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED

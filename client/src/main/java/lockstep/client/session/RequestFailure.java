@@ -2,6 +2,7 @@ package lockstep.client.session;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     with the request's result or {@link Result.NotApplied} once the shard answers, and
  *     exceptionally if the session ends first.
  * @param missedCount for {@code LAGGED}, the values that the subscription has missed
+ * @param denial present exactly for {@code FORBIDDEN}
  */
 public record RequestFailure(
-    Kind kind, String message, @Nullable CompletableFuture<Result> resolution, long missedCount) {
+    Kind kind,
+    String message,
+    @Nullable CompletableFuture<Result> resolution,
+    long missedCount,
+    Result.@Nullable Failed denial) {
   public static final RequestFailure CLIENT_CLOSED = createUnavailable("the client is closed");
 
   /** Whether the request may have taken effect. */
@@ -32,15 +38,18 @@ public record RequestFailure(
     LAGGED,
     /** A shard no longer has the cut that a read names. */
     SNAPSHOT_LOST,
+    /** Definitely not applied: the client lacks a permission. */
+    FORBIDDEN,
     OUTCOME_UNKNOWN
   }
 
   public RequestFailure(Kind kind, String message, @Nullable CompletableFuture<Result> resolution) {
-    this(kind, message, resolution, 0);
+    this(kind, message, resolution, 0, null);
   }
 
   public static RequestFailure createLagged(long missedCount) {
-    return new RequestFailure(Kind.LAGGED, "the subscription has missed values", null, missedCount);
+    return new RequestFailure(
+        Kind.LAGGED, "the subscription has missed values", null, missedCount, null);
   }
 
   public static RequestFailure createSnapshotLost(int shard) {
@@ -66,6 +75,13 @@ public record RequestFailure(
 
   public static RequestFailure createLimitExceeded(String message) {
     return new RequestFailure(Kind.LIMIT_EXCEEDED, message, null);
+  }
+
+  /** Converts a shard's refusal of a read, a take or a watch. */
+  public static RequestFailure createRefused(Result.Failed refusal) {
+    return refusal.kind() == FailureKind.FORBIDDEN
+        ? new RequestFailure(Kind.FORBIDDEN, refusal.message(), null, 0, refusal)
+        : createLimitExceeded(refusal.message());
   }
 
   /** Returns this failure with what {@code mapper} makes of its resolution, if it has one. */

@@ -39,6 +39,7 @@ public final class RunEnvironment {
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
   private @Nullable CallerLocale locale;
+  private int comparatorDepth;
 
   /** A predicate for each bundle of the run that has mutable constants. */
   private final List<Predicate<Object>> sharedData = new ArrayList<>();
@@ -70,9 +71,19 @@ public final class RunEnvironment {
     storedVersions = null;
     localVars = null;
     locale = null;
+    comparatorDepth = 0;
     sharedData.clear();
     sharedAccessOrderedMaps.clear();
     setClientSeed(null);
+  }
+
+  /** {@code delta} is 1 when a stored comparator starts, and -1 when it ends. */
+  public void countComparatorCall(int delta) {
+    comparatorDepth += delta;
+  }
+
+  public boolean isInComparator() {
+    return comparatorDepth > 0;
   }
 
   /** Returns the defaults of the running code, or null if it uses those of this process. */

@@ -49,6 +49,11 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   }
 
   @Override
+  public void countComparatorCall(int delta) {
+    RunEnvironment.getCurrent().countComparatorCall(delta);
+  }
+
+  @Override
   public Map<Object, Object> findStoredVersions() {
     return RunEnvironment.getCurrent().getStoredVersions();
   }

@@ -8,6 +8,7 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.topic.SegmentDrop;
@@ -54,6 +55,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   @Override
   public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
     return leader.dropSegment(segmentId, isDryRun);
+  }
+
+  @Override
+  public void changePolicy(AccessPolicy changed) {
+    leader.changePolicy(changed);
   }
 
   @Override

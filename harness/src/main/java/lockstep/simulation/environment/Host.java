@@ -26,6 +26,7 @@ public final class Host {
   boolean dropsInboundConnections;
   boolean isPoweredOn = true;
   long extraDelay;
+  private @Nullable String clientName;
 
   Host(String name) {
     this.name = name;
@@ -34,6 +35,16 @@ public final class Host {
   /** Adds a random delay of up to {@code nanos} to each packet from or to this host. */
   public void setExtraDelay(long nanos) {
     extraDelay = nanos;
+  }
+
+  /** Gives the later connections of this host a client's certificate. */
+  public void setClientName(String clientName) {
+    this.clientName = clientName;
+  }
+
+  /** Returns null for a host without a certificate, which servers trust as they do without TLS. */
+  public @Nullable String getClientName() {
+    return clientName;
   }
 
   /** Returns the connections that are open on this host. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
+import lockstep.transport.CredentialRole;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,8 @@ public final class Socket implements Connection {
 
   @Override
   public @Nullable String getPeerPrincipal() {
-    return null;
+    String name = getPeerHost().getClientName();
+    return name == null ? null : CredentialRole.CLIENT.formatPrincipal(name);
   }
 
   @Override

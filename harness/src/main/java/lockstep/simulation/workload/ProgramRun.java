@@ -10,6 +10,7 @@ import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.checker.ViolationException;
+import lockstep.evaluation.AccessCheck;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.Evaluator;
 import lockstep.evaluation.TransactionInput;
@@ -134,6 +135,10 @@ final class ProgramRun {
 
   private @Nullable StoredObject getObject(ObjectName name) throws EarlyExit {
     if (input.isAvailable(name)) {
+      AccessCheck access = input.getAccessCheck();
+      if (access != null && !access.checkRead(name)) {
+        throw new EarlyExit(FailureKind.THROWN, "the read was denied");
+      }
       return input.getObject(name);
     }
     List<ObjectName> neededKeys = new ArrayList<>(List.of(name));

@@ -193,7 +193,7 @@ final class TransactionBuilder {
       case NOT_FOUND ->
           steps.stream().anyMatch(Program.SetTtl.class::isInstance)
               || putChannels.stream().anyMatch(Channel::isTemporary);
-      case LIMIT_EXCEEDED -> false;
+      case LIMIT_EXCEEDED, FORBIDDEN -> false;
     };
   }
 }

@@ -120,10 +120,23 @@ public final class ShardAdmin {
   private AdminReply sendToLeader(int shard, AdminRequest request) throws IOException {
     List<AdminReply> replies = new ArrayList<>();
     Polling.waitUntil(
+        admin.getClock(),
         "the leader of shard " + shard,
         LEADER_TIMEOUT,
         () -> trySend(shard, request, replies::add));
     return replies.get(0);
+  }
+
+  /** Returns null if the leader of {@code shard} does not answer the first request. */
+  @Nullable ShardReport tryInspect(int shard, ShardQuery query) throws IOException {
+    List<AdminReply> replies = new ArrayList<>();
+    return trySend(shard, new AdminRequest.Inspect(shard, query), replies::add) == null
+        ? ((AdminReply.Inspected) replies.get(0)).report()
+        : null;
+  }
+
+  int getShardCount() {
+    return status.shards().size();
   }
 
   /** Makes {@code nodeId} the preferred leader of {@code shard}, and waits until it leads. */
@@ -150,7 +163,7 @@ public final class ShardAdmin {
   }
 
   /** Returns why the leader of {@code shard} did not accept {@code request}, or null if it did. */
-  private @Nullable String trySend(int shard, AdminRequest request, Consumer<AdminReply> onReply)
+  @Nullable String trySend(int shard, AdminRequest request, Consumer<AdminReply> onReply)
       throws IOException {
     Integer leader = status.shards().get(shard).leader();
     ClusterDescriptor.NodeDescriptor node =

@@ -12,6 +12,7 @@ import lockstep.node.core.NodeCore;
 import lockstep.protocol.Handshake;
 import lockstep.replica.ShardHost;
 import lockstep.replica.leader.Leadership;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.transport.Connection;
 import lockstep.wire.Codec;
@@ -68,6 +69,10 @@ public final class AdminSession implements InboundSession {
           .getShards()
           .executeOnHost(
               transfer.shard(), host -> transferLeadership(host, transfer.targetNodeId()));
+    } else if (request instanceof AdminRequest.ChangePolicy change) {
+      cluster
+          .getShards()
+          .executeOnHost(AccessPolicy.PRIMARY_SHARD, host -> changePolicy(host, change.changed()));
     } else if (request instanceof AdminRequest.MoveKey move) {
       cluster.getShards().executeOnHost(move.shard(), host -> moveKey(host, move));
     } else if (request instanceof AdminRequest.DropSegment drop) {
@@ -98,6 +103,14 @@ public final class AdminSession implements InboundSession {
                     ? new AdminReply.Done()
                     : new AdminReply.DroppedValues(
                         drop.describePartition(), drop.endOffset() - drop.startOffset())));
+  }
+
+  private void changePolicy(ShardHost host, AccessPolicy changed) {
+    Leadership leadership = host.getLeadership();
+    if (leadership != null) {
+      leadership.changePolicy(changed);
+    }
+    sendOutcome(leadership == null ? describeFollower(host) : null);
   }
 
   private void changeDescriptor(ClusterNode cluster, UnaryOperator<ClusterDescriptor> change) {

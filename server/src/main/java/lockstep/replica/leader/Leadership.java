@@ -37,6 +37,7 @@ import lockstep.shard.ReceiptStatus;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.StateMachine;
 import lockstep.shard.TopicContext;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.routing.KeyTable;
@@ -309,6 +310,11 @@ public final class Leadership implements LeaderContext {
                     report::get, (ShardReport result) -> onReport.accept(result)),
             () -> onReport.accept(null));
     outputs.addCompletion(completion);
+  }
+
+  /** See {@link ShardLeader#changePolicy}. */
+  public void changePolicy(AccessPolicy changed) {
+    execute(() -> shardLeader.changePolicy(changed));
   }
 
   /** See {@link ShardLeader#requestMove}. */

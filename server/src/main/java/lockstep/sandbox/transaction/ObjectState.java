@@ -157,7 +157,30 @@ final class ObjectState {
         throw e;
       }
     }
-    Object convertedCandidate = runtime.convertValue(candidate, stored, decodedValidator);
+    @Nullable Object[] values = decodedValidator.values();
+    return values.length > 1 && values[1] instanceof String author && workingSet.isForeign(author)
+        ? callForeignValidator(author, candidate, stored, decodedValidator)
+        : callStoredValidator(candidate, stored, decodedValidator);
+  }
+
+  /** No lazy sequence crosses the call, since it would run with the other side's permissions. */
+  private @Nullable Object callForeignValidator(
+      String author, @Nullable Object candidate, Call stored, DecodedCall decoded) {
+    runtime.encodeValue(candidate);
+    workingSet.foreignAuthor = author;
+    try {
+      return RT.booleanCast(callStoredValidator(candidate, stored, decoded));
+    } catch (Throwable thrown) {
+      var unused = runtime.describeFailure(thrown);
+      throw thrown;
+    } finally {
+      workingSet.foreignAuthor = null;
+    }
+  }
+
+  private @Nullable Object callStoredValidator(
+      @Nullable Object candidate, Call stored, DecodedCall decoded) {
+    Object convertedCandidate = runtime.convertValue(candidate, stored, decoded);
     RunEnvironment environment = RunEnvironment.getCurrent();
     CallerLocale callerLocale = environment.getLocale();
     CallerLocale validatorLocale = runtime.findLocale(stored);
@@ -261,12 +284,18 @@ final class ObjectState {
       encodedValue = (isSame(value, result.value()) ? result : encodeValue()).bytes();
     }
     if (encodedValidator == null && validator != null) {
-      encodedValidator = runtime.encodeCall(new Object[] {validator}, validatorBindings);
+      encodedValidator = runtime.encodeCall(listValidatorValues(), validatorBindings);
     }
     if (encodedMetadata == null && metadata != null) {
       encodedMetadata = runtime.encodeValue(metadata);
     }
     return new StoredObject(kind, encodedValue, encodedValidator, encodedMetadata);
+  }
+
+  /** A stored validator is the function and, if that had a certificate, its author. */
+  private @Nullable Object[] listValidatorValues() {
+    String author = workingSet.getPrincipal();
+    return author.isEmpty() ? new Object[] {validator} : new Object[] {validator, author};
   }
 
   /** Returns whether the run has set the value to {@code candidate} itself. */

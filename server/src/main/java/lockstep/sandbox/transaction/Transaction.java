@@ -163,12 +163,14 @@ final class Transaction {
     return invokeBody(body);
   }
 
-  PutEffects getPutEffects() {
+  PutEffects getPutEffects(ObjectName channel) {
+    workingSet.checkForeignUse(channel, /* isChange= */ true);
     requireDosync("lsa/put!");
     return Objects.requireNonNull(putEffects);
   }
 
-  DeliveryEffects getDeliveryEffects(String operation) {
+  DeliveryEffects getDeliveryEffects(ObjectName channel, String operation) {
+    workingSet.checkForeignUse(channel, /* isChange= */ true);
     requireDosync(operation);
     return Objects.requireNonNull(deliveryEffects);
   }
@@ -198,6 +200,8 @@ final class Transaction {
 
   @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    workingSet.checkForeignUse(
+        target.getObjectName(), /* isChange= */ procedure != Procedure.ENSURE);
     if (procedure.requiresDosync() && !isInDosync && !isValidatingRefs) {
       throw Transactions.createNoTransactionException(target);
     }

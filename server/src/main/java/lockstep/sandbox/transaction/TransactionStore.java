@@ -184,13 +184,13 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
 
     @Override
     public void acknowledge(@Nullable Object value) {
-      store.getTransaction().getDeliveryEffects("lsa/ack!").acknowledge(this, value);
+      store.getTransaction().getDeliveryEffects(name, "lsa/ack!").acknowledge(this, value);
     }
 
     @Override
     public boolean putInTransaction(Object value, PutOptions options) {
       try {
-        return store.getTransaction().getPutEffects().put(this, value, options);
+        return store.getTransaction().getPutEffects(name).put(this, value, options);
       } catch (RuntimeException e) {
         throw abortIfRefusal(e);
       }
@@ -198,7 +198,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
 
     @Override
     public boolean isHeld(@Nullable Object value) {
-      return store.getTransaction().getDeliveryEffects("lsa/held?").isHeld(this, value);
+      return store.getTransaction().getDeliveryEffects(name, "lsa/held?").isHeld(this, value);
     }
 
     @Override

@@ -6,11 +6,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.evaluation.AccessCheck;
 import lockstep.evaluation.TransactionInput;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.sandbox.guard.Guard;
+import lockstep.sandbox.guard.RunEnvironment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,12 @@ final class WorkingSet {
   /** The bundle of a validator that could not run, even if the run caught the exception. */
   @Nullable BundleId missingBundle;
 
+  /** Null if no name is protected. */
+  private final @Nullable AccessCheck access;
+
+  /** The principal whose validator is running, or null if that is the caller or none runs. */
+  @Nullable String foreignAuthor;
+
   private final TransactionInput input;
   private final List<ObjectState> states = new ArrayList<>(4);
   private @Nullable Map<ObjectName, ObjectState> statesByName;
@@ -51,6 +59,28 @@ final class WorkingSet {
   WorkingSet(TransactionInput input, CallRuntime runtime) {
     this.input = input;
     this.runtime = runtime;
+    access = input.getAccessCheck();
+  }
+
+  /** Returns the name in the caller's certificate, or "" without TLS. */
+  String getPrincipal() {
+    return input.getPrincipal();
+  }
+
+  /** Returns whether code that {@code author} has stored must not get the caller's permissions. */
+  boolean isForeign(String author) {
+    return access != null && !author.equals(getPrincipal());
+  }
+
+  /** Ends the run if stored code of another principal is running, and may not use {@code name}. */
+  void checkForeignUse(ObjectName name, boolean isChange) {
+    if (access == null) {
+      return;
+    }
+    String author = RunEnvironment.getCurrent().isInComparator() ? "" : foreignAuthor;
+    if (author != null && !access.checkForeignUse(author, name, isChange)) {
+      throw new RunEnd();
+    }
   }
 
   /** Returns the states in order of first use. The list grows when a further key is used. */
@@ -65,8 +95,9 @@ final class WorkingSet {
 
   /** Returns the state of {@code name}, or null after recording it as missing. */
   @Nullable ObjectState findState(ObjectName name) {
+    checkForeignUse(name, /* isChange= */ false);
     if (missingKeys != null && ++speculativeOperationCount > MAX_SPECULATIVE_OPERATIONS) {
-      throw new SpeculationEnd();
+      throw new RunEnd();
     }
     ObjectState state = findUsedState(name);
     if (state == null) {
@@ -78,8 +109,13 @@ final class WorkingSet {
     return state;
   }
 
-  /** Counts {@code bytes} of the object {@code name}, which the run is about to decode. */
+  /**
+   * Checks and counts {@code bytes} of the object {@code name}, which the run is about to decode.
+   */
   void countRead(ObjectName name, byte[] bytes) {
+    if (access != null && !access.checkRead(name)) {
+      throw new RunEnd();
+    }
     readByteCount += bytes.length;
     if (readByteCount > Limits.MAX_TRANSACTION_BYTES) {
       throw Guard.exceedLimit(
@@ -150,17 +186,20 @@ final class WorkingSet {
             Math.max(minGuessCount, runtime.getLatestKeyCount() - states.size()),
             GUESSES_PER_AVAILABLE_KEY * states.size());
     if (missingKeys.size() >= maxGuessCount) {
-      throw new SpeculationEnd();
+      throw new RunEnd();
     }
     missingKeys.add(name);
   }
 
-  /** Unwinds a speculative run. Catching it gains nothing, since the run has no effect. */
-  private static final class SpeculationEnd extends Error {
+  /**
+   * Unwinds a run that is speculative or denied. Catching it gains nothing, since the run has no
+   * effect.
+   */
+  private static final class RunEnd extends Error {
     private static final long serialVersionUID = 1;
 
-    SpeculationEnd() {
-      super("the run has missed enough keys", null, false, false);
+    RunEnd() {
+      super("the run has missed enough keys, or was denied one", null, false, false);
     }
   }
 }

@@ -22,4 +22,8 @@ public sealed interface ShardQuery {
   /** Asks for {@link ShardReport.Topics}. */
   @Tag(210)
   record ListTopics() implements ShardQuery {}
+
+  /** Asks for {@link ShardReport.Access}. */
+  @Tag(230)
+  record DescribeAccess() implements ShardQuery {}
 }

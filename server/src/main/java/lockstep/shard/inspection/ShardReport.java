@@ -11,6 +11,7 @@ import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.channel.ChannelSummary;
 import lockstep.shard.object.ObjectSummary;
 import lockstep.wire.Tag;
@@ -110,4 +111,14 @@ public sealed interface ShardReport {
   /** The partitions of topics on the shard. */
   @Tag(210)
   record Topics(List<TopicSummary> topics) implements ShardReport {}
+
+  /**
+   * The shard's copy of the grants and quotas.
+   *
+   * @param usedBytes what this shard stores under each quota of {@code policy}
+   * @param isEnforced whether the shard has learned what the others store under those quotas
+   */
+  @Tag(230)
+  record Access(int shard, AccessPolicy policy, List<Long> usedBytes, boolean isEnforced)
+      implements ShardReport {}
 }

@@ -11,6 +11,7 @@ import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.KeySampler;
 import lockstep.shard.inspection.ShardInspector;
 import lockstep.shard.inspection.ShardQuery;
@@ -31,6 +32,9 @@ import lockstep.shard.leader.object.ReadResponder;
 import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.ordering.GrantedKeys;
+import lockstep.shard.leader.policy.PolicyExchange;
+import lockstep.shard.leader.policy.Revocations;
+import lockstep.shard.leader.policy.UsageExchange;
 import lockstep.shard.leader.routing.KeyPlacer;
 import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.SessionExpiry;
@@ -87,6 +91,8 @@ public final class LeaderDispatcher implements ShardLeader {
   private final RequestAdmission admission;
 
   private final LinkPrefetch prefetch;
+  private final UsageExchange usage;
+  private final PolicyExchange policies;
   private boolean isStarted;
 
   public LeaderDispatcher(
@@ -206,6 +212,10 @@ public final class LeaderDispatcher implements ShardLeader {
         new Retransmitter(
             term, List.of(transport, participant, sequencer, withheldResults, origin));
     prefetch = new LinkPrefetch(state.objects, new AttemptPrefetch(sequencer), participant);
+    usage = new UsageExchange(term, state.access);
+    Revocations revocations =
+        new Revocations(term, state.sessions, state.channels, gateway, watches);
+    policies = new PolicyExchange(term, state.access, state.links, revocations, usage);
     OperationChecks checks = new OperationChecks(term, state.watches, state.channels);
     admission =
         new RequestAdmission(
@@ -332,7 +342,10 @@ public final class LeaderDispatcher implements ShardLeader {
     } else if (message instanceof LinkMessage.Restart restart) {
       // What the other shard reported to these attempts may be part of what it has lost.
       coordinator.abortAttempts(source);
+      policies.handleReset(source);
       transport.restartLink(source, restart.epoch());
+    } else if (message instanceof LinkMessage.Access access) {
+      policies.handleMessage(source, access);
     } else if (message instanceof LinkMessage.Ping ping) {
       retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {
@@ -355,6 +368,7 @@ public final class LeaderDispatcher implements ShardLeader {
   public void handleLinkReset(int shard) {
     startTerm();
     if (shard != state.shard) {
+      policies.handleReset(shard);
       transport.handleReset(shard);
 
       origin.expediteProbes();
@@ -369,6 +383,7 @@ public final class LeaderDispatcher implements ShardLeader {
     startTerm();
     raiseVersion(term.context.getClusterVersion());
     term.timers.runDueTimers();
+    policies.handleTick();
     expiry.handleTick();
     delayTimer.handleTick();
     expiryTimer.handleTick();
@@ -410,12 +425,23 @@ public final class LeaderDispatcher implements ShardLeader {
   }
 
   @Override
+  public void changePolicy(AccessPolicy changed) {
+    startTerm();
+    policies.changePolicy(changed);
+    term.finishInput();
+  }
+
+  @Override
   public List<ObjectName> findStuckKeys(int limit) {
     return participant.findStuckKeys(limit);
   }
 
   @Override
   public Supplier<ShardReport> inspect(ShardQuery query) {
+    if (query instanceof ShardQuery.DescribeAccess) {
+      ShardReport report = usage.createReport();
+      return () -> report;
+    }
     return ShardInspector.captureReport(
         query,
         state,

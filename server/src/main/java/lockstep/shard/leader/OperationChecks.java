@@ -20,8 +20,8 @@ import lockstep.shard.object.WatchTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the operations of clients against {@link Limits} and resource pressure, before they are
- * logged.
+ * Checks the operations of clients against their permissions, {@link Limits}, resource pressure and
+ * quotas, before they are logged.
  */
 final class OperationChecks {
   /** The size up to which a channel that has a taker accepts puts despite resource pressure. */
@@ -46,7 +46,10 @@ final class OperationChecks {
       return findCallViolation(session, transact);
     }
     ObjectName name = getTarget(operation);
-    if (!term.isLocal(name)) {
+    Result.Failed denial = term.access.findDenial(session.session.getPrincipal(), name, operation);
+    if (denial != null) {
+      return denial;
+    } else if (!term.isLocal(name)) {
       return new Result.Failed(
           FailureKind.NOT_FOUND,
           name
@@ -69,7 +72,9 @@ final class OperationChecks {
       return Failures.createLimitFailure(
           "the session", Limits.MAX_WATCHES + 1, "watches on one shard", Limits.MAX_WATCHES);
     }
-    return findGrowthViolation(operation);
+    Result.Failed violation = findGrowthViolation(operation);
+    Operation.ChannelOperation use = operation.asChannelOperation();
+    return violation == null && use != null ? term.quotas.admitOperation(use) : violation;
   }
 
   private static Result.@Nullable Failed findCallViolation(

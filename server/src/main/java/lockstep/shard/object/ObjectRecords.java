@@ -21,7 +21,7 @@ final class ObjectRecords {
 
   private static final Codec<Attributes> ATTRIBUTES_CODEC = Codec.of(Attributes.class);
   private static final int CONTENT_OFFSET = 1;
-  private static final int NAME_OFFSET = CONTENT_OFFSET + 2;
+  static final int NAME_OFFSET = CONTENT_OFFSET + 2;
   private static final int MIN_SPARE_BYTES = 4;
   private static final int MAX_SPARE_BYTES = 127;
 
@@ -156,7 +156,7 @@ final class ObjectRecords {
     return record.length - record[0];
   }
 
-  private static int getNameEnd(byte[] record) {
+  static int getNameEnd(byte[] record) {
     return NAME_OFFSET
         + ((record[CONTENT_OFFSET] << Byte.SIZE) | (record[CONTENT_OFFSET + 1] & 0xFF));
   }

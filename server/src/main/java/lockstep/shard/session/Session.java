@@ -23,6 +23,7 @@ public final class Session {
 
   long nextSequence = 1;
   long releasedBelow = 1;
+  private String principal = "";
   private long silenceMillis;
   private long retainedBytes;
   private long parkedBytes;
@@ -40,6 +41,15 @@ public final class Session {
 
   public SessionNonce getNonce() {
     return nonce;
+  }
+
+  /** Returns the name in the certificate of the session's client, or "" without TLS. */
+  public String getPrincipal() {
+    return principal;
+  }
+
+  public void setPrincipal(String principal) {
+    this.principal = principal;
   }
 
   public long getNextSequence() {

@@ -29,6 +29,7 @@ public final class SessionTable {
   private record SessionImage(
       long id,
       SessionNonce nonce,
+      String principal,
       long nextSequence,
       long releasedBelow,
       long silenceMillis,
@@ -146,6 +147,7 @@ public final class SessionTable {
           new SessionImage(
               session.getId(),
               session.getNonce(),
+              session.getPrincipal(),
               session.nextSequence,
               session.releasedBelow,
               session.getSilenceMillis(),
@@ -166,6 +168,7 @@ public final class SessionTable {
     lastSessionId = snapshot.read(ID_CODEC);
     for (SessionImage image : snapshot.readAll(SESSION_CODEC)) {
       Session session = new Session(image.id(), image.nonce(), totals);
+      session.setPrincipal(image.principal());
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
       session.setSilenceMillis(image.silenceMillis());

@@ -13,6 +13,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.cut.CutCommand;
 import lockstep.shard.link.EncodedCommand;
 import lockstep.shard.link.LinkCommand;
@@ -476,6 +477,24 @@ public sealed interface Command {
         change.applyTo(state.topics);
       }
       state.sessions.completeRequest(state.sessions.getSession(sessionId), sequence, result);
+    }
+  }
+
+  /** Records the name in the certificate of a new session's client. */
+  @Tag(230)
+  record SetPrincipal(long sessionId, String principal) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).setPrincipal(principal);
+    }
+  }
+
+  /** Replaces the shard's copy of the grants and quotas. */
+  @Tag(231)
+  record SetAccessPolicy(AccessPolicy policy) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.access.setPolicy(policy);
     }
   }
 }

@@ -12,6 +12,7 @@ import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelImporter;
 import lockstep.shard.object.ObjectSummary;
@@ -34,6 +35,9 @@ public final class Resharder {
   /** The new shards below this have all their content. */
   private int completeCount;
 
+  /** The newest so far. Shard 0 comes first, and running shards exchange any newer one. */
+  private AccessPolicy policy = AccessPolicy.EMPTY;
+
   /** The new states have {@code shardCount} shards and the format {@code version}. */
   public Resharder(int shardCount, int version) {
     shardMap = new ShardMap(shardCount);
@@ -45,6 +49,9 @@ public final class Resharder {
    * new locations of its segments by their old ids.
    */
   public Map<Long, SegmentLocation> addShard(ShardState source) {
+    if (source.access.getPolicy().revision() > policy.revision()) {
+      policy = source.access.getPolicy();
+    }
     int shardCount = shardMap.shardCount();
     int firstShard = source.shard * shardCount / source.shardCount;
     int lastShard = ((source.shard + 1) * shardCount - 1) / source.shardCount;
@@ -71,6 +78,7 @@ public final class Resharder {
   public List<ShardState> takeCompleteShards() {
     Map<Integer, ShardState> completeShards = openShards.headMap(completeCount);
     List<ShardState> states = new ArrayList<>(completeShards.values());
+    states.forEach(state -> state.access.setPolicy(policy));
     completeShards.clear();
     return states;
   }

@@ -1,6 +1,7 @@
 package lockstep.shard.state;
 
 import java.io.IOException;
+import lockstep.shard.access.AccessTable;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.channel.ChannelRequests;
 import lockstep.shard.channel.ChannelSnapshots;
@@ -38,6 +39,7 @@ public final class ShardState {
   public final ChannelTable channels = new ChannelTable(sessions);
   public final WatchTable watches = new WatchTable();
   public final ObjectTable objects = new ObjectTable(bundles, watches);
+  public final AccessTable access = new AccessTable(objects);
   public final HeldPuts heldPuts = new HeldPuts(channels);
   public final LinkTable links;
   public final ClaimTable claims;
@@ -92,6 +94,7 @@ public final class ShardState {
     adoptedKeys.capture(snapshot);
     cuts.capture(snapshot);
     topics.capture(snapshot);
+    access.capture(snapshot);
 
     return snapshot;
   }
@@ -114,5 +117,6 @@ public final class ShardState {
     adoptedKeys.restore(snapshot);
     cuts.restore(snapshot);
     topics.restore(snapshot);
+    access.restore(snapshot);
   }
 }

@@ -153,7 +153,7 @@ public final class ChannelOperations implements ChannelListener {
               session.getId(), operation, createRetry(session, sequence, operation));
     }
     if (waiter == null) {
-      applyOperation(session.getId(), sequence, operation);
+      applyOperation(session, sequence, operation);
     } else {
       gateway.deferRequest(session, sequence, waiter);
       session.countRunningRequest(
@@ -185,7 +185,12 @@ public final class ChannelOperations implements ChannelListener {
     };
   }
 
-  private void applyOperation(long sessionId, long sequence, Operation.ChannelOperation operation) {
+  private void applyOperation(
+      LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    long sessionId = session.getId();
+    if (gateway.tryDenyDeferredRequest(session, sequence, operation.channel(), operation)) {
+      return;
+    }
     Claim stuckClaim = channelChanges.findStuckClaim(operation);
     if (stuckClaim != null) {
       term.rejectRequest(
@@ -215,12 +220,12 @@ public final class ChannelOperations implements ChannelListener {
 
   /**
    * Returns {@code operation} without the exception that it would add to a value under resource
-   * pressure. Refusing it would leave the value held.
+   * pressure or near a quota. Refusing it would leave the value held.
    */
   private Operation.ChannelOperation removeGrowth(Operation.ChannelOperation operation) {
     if (operation instanceof Operation.DelayedNack nack
         && nack.failure() != null
-        && term.findPressure() != null) {
+        && (term.findPressure() != null || term.quotas.isNearlyFull(nack.channel()))) {
       return new Operation.DelayedNack(
           nack.delivery(), nack.delayMillis(), StoredFailure.abbreviateFailure(nack.failure()));
     }

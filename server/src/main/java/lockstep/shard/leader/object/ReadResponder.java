@@ -11,6 +11,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.PoolHint;
+import lockstep.protocol.Result;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
@@ -86,6 +87,8 @@ public final class ReadResponder {
     if (refusal != null) {
       refuseRead(client, read, refusal);
       return;
+    } else if (tryDeny(client, read)) {
+      return;
     }
     ArrayDeque<ClientMessage.Query> queue =
         delayedReads.isEmpty() ? null : delayedReads.get(client);
@@ -114,7 +117,7 @@ public final class ReadResponder {
     while (!queue.isEmpty() && !(client.isOpen() && client.isCongested())) {
       ClientMessage.Query read = queue.remove();
       endWaiting(client, read);
-      if (client.isOpen()) {
+      if (client.isOpen() && !tryDeny(client, read)) {
         startRead(client, read);
       }
     }
@@ -292,7 +295,7 @@ public final class ReadResponder {
     endWaiting(client, read);
     if (client.isCongested()) {
       delayRead(client, read);
-    } else {
+    } else if (!tryDeny(client, read)) {
       nextStep.run();
     }
   }
@@ -318,6 +321,16 @@ public final class ReadResponder {
     term.memory.requests.addBytes(estimateBytes(read));
     waitingCounts.merge(client, 1, Integer::sum);
     return true;
+  }
+
+  /** Checks the permission of {@code read}, at its arrival and after each wait. */
+  private boolean tryDeny(ClientEndpoint client, ClientMessage.Query read) {
+    Result.Failed denial = term.access.findDenial(client.getPrincipal(), read);
+    if (denial != null) {
+      term.context.sendToClient(
+          client, new ServerMessage.ReadDenied(term.shard, read.readId(), denial));
+    }
+    return denial != null;
   }
 
   private void refuseRead(ClientEndpoint client, ClientMessage.Query read, String reason) {

@@ -15,6 +15,8 @@ import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SessionNonce;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
@@ -120,6 +122,11 @@ public final class SessionGateway {
       refuseAttach(client, new ServerMessage.AttachRefused(shard, receiptRefusal));
       return null;
     }
+    if (existing != null && !existing.getPrincipal().equals(client.getPrincipal())) {
+      // The session's results, deliveries and watches belong to its principal.
+      refuseAttach(client, new ServerMessage.SessionExpired(shard, attach.sessionId()));
+      return null;
+    }
     if (existing != null
         && existing.getId() == attach.sessionId()
         && term.context.checkReceipt(attach.receipt()) == ReceiptStatus.DISCARDED) {
@@ -145,9 +152,7 @@ public final class SessionGateway {
       return null;
     }
     LeaderSession session =
-        existing == null
-            ? openSession(attach.nonce(), client.getHost())
-            : sessions.get(existing.getId());
+        existing == null ? openSession(attach.nonce(), client) : sessions.get(existing.getId());
     if (attach.attachId() < session.attachId) {
       notifiedClients.add(client);
       return null;
@@ -198,13 +203,16 @@ public final class SessionGateway {
         + "; share one client per process, and close the clients that are no longer used";
   }
 
-  private LeaderSession openSession(SessionNonce nonce, String host) {
+  private LeaderSession openSession(SessionNonce nonce, ClientEndpoint client) {
     term.appendCommand(new Command.OpenSession(nonce));
     Session session = requireNonNull(sessionTable.findSession(nonce));
+    if (!client.getPrincipal().isEmpty()) {
+      term.appendCommand(new Command.SetPrincipal(session.getId(), client.getPrincipal()));
+    }
     LeaderSession opened = new LeaderSession(session, term.memory, term.context.nanoTime());
     sessions.put(session.getId(), opened);
-    opened.host = host;
-    sessionCountsByHost.merge(host, 1, Integer::sum);
+    opened.host = client.getHost();
+    sessionCountsByHost.merge(opened.host, 1, Integer::sum);
     return opened;
   }
 
@@ -230,6 +238,19 @@ public final class SessionGateway {
       term.appendCommand(new Command.Defer(session.getId(), sequence));
     }
     session.addRunningRequest(sequence, request);
+  }
+
+  /** Rejects request {@code sequence} if it has lost its permission since its admission. */
+  public boolean tryDenyDeferredRequest(
+      LeaderSession session, long sequence, ObjectName name, Operation operation) {
+    Result.Failed denial =
+        sequence == session.session.getNextSequence()
+            ? null
+            : term.access.findDenial(session.session.getPrincipal(), name, operation);
+    if (denial != null) {
+      term.rejectRequest(session.getId(), sequence, denial);
+    }
+    return denial != null;
   }
 
   public void closeSession(LeaderSession session) {

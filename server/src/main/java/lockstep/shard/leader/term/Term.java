@@ -13,6 +13,10 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ShardMap;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ReceiptStatus;
+import lockstep.shard.leader.access.AccessGuard;
+import lockstep.shard.leader.access.Creations;
+import lockstep.shard.leader.access.DenialLog;
+import lockstep.shard.leader.access.QuotaGuard;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
@@ -44,6 +48,8 @@ public final class Term {
   public final LeaderMemory memory;
   public final Timeouts timeouts;
   public final KeyTable keyTable;
+  public final AccessGuard access;
+  public final QuotaGuard quotas;
 
   /** They run at the start of a tick, and end with the term. */
   public final TimerQueue timers;
@@ -66,6 +72,11 @@ public final class Term {
     timers = new TimerQueue(context::nanoTime);
     shard = state.shard;
     shardMap = new ShardMap(state.shardCount);
+    Creations creations = new Creations(state.channels, state.topics);
+    access =
+        new AccessGuard(
+            state.access, creations, DenialLog.createForShard(state.shard, context::nanoTime));
+    quotas = new QuotaGuard(state.access, creations);
     memory =
         new LeaderMemory(context.getMemory(), shard, state.sessions, state.watches, state.objects);
   }

@@ -284,7 +284,13 @@ public final class TopicLeader {
     TopicContext context = term.context.getTopicContext();
     boolean evictsSegments = context.findPressure(term.shard) != null;
     for (Partition partition : table.getPartitions()) {
-      long offset = partition.findRetainedOffset(context.currentTimeMillis(), evictsSegments);
+      boolean needsRoom = term.quotas.isNearlyFull(partition.getName());
+      long offset =
+          partition.findRetainedOffset(context.currentTimeMillis(), evictsSegments || needsRoom);
+      if (needsRoom && offset == partition.getStartOffset()) {
+        // A small quota can be filled by the tails alone.
+        offset = partition.findRetainedOffset(Long.MAX_VALUE, /* evictsSegment= */ true);
+      }
       if (offset > partition.getStartOffset()) {
         term.appendCommand(
             new Command.ChangeTopic(new TopicCommand.Trim(partition.getName(), offset)));

@@ -74,6 +74,9 @@ public final class WatchOperations {
 
   private void applyOperation(
       LeaderSession session, long sequence, Operation operation, ObjectName name) {
+    if (gateway.tryDenyDeferredRequest(session, sequence, name, operation)) {
+      return;
+    }
     if (!(operation instanceof Operation.Watch watch)) {
       term.appendCommand(new Command.Unwatch(session.getId(), sequence, name));
       session.watchVersions.remove(name);

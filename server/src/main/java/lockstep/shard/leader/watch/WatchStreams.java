@@ -14,8 +14,10 @@ import java.util.stream.Stream;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ClientMessage.WatchPosition;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.access.Permission;
 import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.LeaderMemory;
@@ -85,6 +87,7 @@ public final class WatchStreams implements WatchTable.Listener {
     for (WatchPosition position : positions) {
       session.watchVersions.put(position.name(), position.version());
     }
+    endDeniedWatches(session);
     List<WatchTable.Event> queuedEvents = new ArrayList<>();
     for (Map<LeaderSession, WatchBacklog> source : List.of(unconfirmedEvents, backlogs)) {
       WatchBacklog previous = source.remove(session);
@@ -101,9 +104,30 @@ public final class WatchStreams implements WatchTable.Listener {
   public void startWatch(LeaderSession session, ObjectName name, long version) {
     if (version != 0
         && session.isAttached
+        && !tryDenyWatch(session, name)
         && session.watchVersions.putIfAbsent(name, version) == null) {
       sendMissedEvents(session, Map.of(name, version), List.of());
     }
+  }
+
+  /**
+   * Ends the watches that {@code session} may not have. Only those in {@link
+   * LeaderSession#watchVersions} get events, and each is checked when it enters that map.
+   */
+  public void endDeniedWatches(LeaderSession session) {
+    if (term.access.hasProtectedNames()) {
+      session.watchVersions.keySet().removeIf(name -> tryDenyWatch(session, name));
+    }
+  }
+
+  private boolean tryDenyWatch(LeaderSession session, ObjectName name) {
+    Result.Failed denial =
+        term.access.findDenial(session.session.getPrincipal(), name, Permission.READ.mask);
+    if (denial != null) {
+      gateway.sendMessage(
+          session, new ServerMessage.WatchDenied(term.shard, session.getId(), name, denial));
+    }
+    return denial != null;
   }
 
   @Override

@@ -76,13 +76,14 @@ public final class CallRunner {
         objectTable,
         channelTable,
         scheduler,
+        attempt.job.principal(),
         attempt.getCallDeliveries(),
         attempt.footprint.deliveries(),
         attempt);
   }
 
   Evaluation evaluateCall(Call call, TransactionView view) {
-    Evaluation evaluation = evaluator.evaluate(call, view);
+    Evaluation evaluation = view.checkAccess(evaluator.evaluate(call, view));
     if (!(evaluation instanceof Evaluation.Completed completed)) {
       if (evaluation instanceof Evaluation.Failed) {
         keySampler.observeRun(view.getUsedKeys(), List.of());
@@ -113,6 +114,7 @@ public final class CallRunner {
    */
   public @Nullable Discovery tryRunLocally(
       long sessionId,
+      String principal,
       long sequence,
       Operation.Transact operation,
       Footprint footprint,
@@ -129,6 +131,7 @@ public final class CallRunner {
             objectTable,
             channelTable,
             scheduler,
+            principal,
             operation.listAllDeliveries(),
             footprint.deliveries(),
             null);

@@ -12,12 +12,16 @@ import lockstep.protocol.TimeToLive;
 import lockstep.protocol.TopicName;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.expiry.ExpiryTable;
+import lockstep.shard.leader.access.QuotaGuard;
 import lockstep.shard.leader.term.Failures;
 import lockstep.shard.leader.term.LeaderMemory;
 import lockstep.shard.leader.term.Term;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a transaction that would add data to a shard whose node is short of disk or heap. */
+/**
+ * Refuses a transaction that would add data to a shard whose node is short of disk or heap, or
+ * under a prefix whose quota is used up.
+ */
 final class GrowthCheck {
   /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */
   private static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
@@ -26,6 +30,12 @@ final class GrowthCheck {
 
   /** Returns why {@code completed} may not commit now, or null. */
   static Result.@Nullable Failed findViolation(
+      Term term, Evaluation.Completed completed, TransactionView view) {
+    Result.Failed refusal = findShortageRefusal(term, completed, view);
+    return refusal != null ? refusal : admitToQuotas(term.quotas, completed, view);
+  }
+
+  private static Result.@Nullable Failed findShortageRefusal(
       Term term, Evaluation.Completed completed, TransactionView view) {
     Map<Integer, ResourcePressure> pressures = term.context.getResourcePressures();
     Result.Failed resultRefusal = term.memory.findResultRefusal(completed.result().length);
@@ -116,5 +126,38 @@ final class GrowthCheck {
 
   private static long countBytes(ObjectName name, @Nullable StoredObject object) {
     return object == null ? 0 : name.getBytes().length + (long) object.countBytes();
+  }
+
+  /** Admits the growth of {@code completed}, or returns why a quota refuses it. */
+  private static Result.@Nullable Failed admitToQuotas(
+      QuotaGuard quotas, Evaluation.Completed completed, TransactionView view) {
+    if (!quotas.hasQuotas()) {
+      return null;
+    }
+    for (int index = 0; index < completed.writes().size(); index++) {
+      ObjectName name = completed.writes().get(index).name();
+      quotas.addGrowth(
+          name,
+          countQuotaBytes(name, completed.writes().get(index).object())
+              - countQuotaBytes(name, view.getObject(name)));
+    }
+    for (int index = 0; index < completed.puts().size(); index++) {
+      Evaluation.Put put = completed.puts().get(index);
+      quotas.addGrowth(put.channel(), ShardStatistics.VALUE_OVERHEAD_BYTES + put.value().length);
+    }
+    for (int position = 0; position < completed.acknowledgedDeliveries().size(); position++) {
+      int index = completed.acknowledgedDeliveries().get(position);
+      ObjectName channel = view.getDeliveries().get(index).channel();
+      // The value of a topic stays for its other subscriptions.
+      boolean freesValue = !channel.isTopicName() && quotas.isNearlyFull(channel);
+      quotas.addGrowth(
+          channel,
+          -ShardStatistics.VALUE_OVERHEAD_BYTES - (freesValue ? view.getDeliveryBytes(index) : 0));
+    }
+    return quotas.admitTransaction(completed.acknowledgedDeliveries().size());
+  }
+
+  private static long countQuotaBytes(ObjectName name, @Nullable StoredObject object) {
+    return object == null ? 0 : ShardStatistics.OBJECT_OVERHEAD_BYTES + countBytes(name, object);
   }
 }

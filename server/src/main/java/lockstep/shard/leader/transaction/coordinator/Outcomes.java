@@ -1,7 +1,6 @@
 package lockstep.shard.leader.transaction.coordinator;
 
 import java.util.Arrays;
-import java.util.Objects;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
@@ -88,12 +87,7 @@ final class Outcomes {
   private static boolean haveEqualAttributes(StoredObject first, StoredObject second) {
     return first.kind() == second.kind()
         && Arrays.equals(first.metadata(), second.metadata())
-        && Objects.equals(first.findValidatorBundle(), second.findValidatorBundle())
-        && Arrays.equals(findValidatorPayload(first), findValidatorPayload(second));
-  }
-
-  private static byte @Nullable [] findValidatorPayload(StoredObject object) {
-    return object.validator() == null ? null : object.validator().payload();
+        && first.hasSameValidator(second);
   }
 
   /** Returns the bundle of the validator of {@code object}, unless {@code previous} has it too. */

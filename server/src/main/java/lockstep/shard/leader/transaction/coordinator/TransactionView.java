@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.evaluation.AccessCheck;
 import lockstep.evaluation.Evaluation;
 import lockstep.evaluation.TransactionInput;
 import lockstep.evaluation.TransactionInput.PutAccess;
@@ -17,6 +18,7 @@ import lockstep.protocol.RecordedValues;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.LinkMessage;
+import lockstep.shard.access.Permission;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.Reservation;
 import lockstep.shard.collection.SmallLists;
@@ -59,6 +61,11 @@ final class TransactionView implements TransactionInput {
   private final ObjectTable objectTable;
   private final ChannelTable channelTable;
   private final KeyScheduler scheduler;
+  private final String principal;
+
+  /** Null if no name is protected. */
+  private final @Nullable TransactionAccess permissions;
+
   private final List<DeliveryId> deliveries;
 
   /** Those of {@link #deliveries} that the transaction has acquired. */
@@ -106,6 +113,7 @@ final class TransactionView implements TransactionInput {
       ObjectTable objectTable,
       ChannelTable channelTable,
       KeyScheduler scheduler,
+      String principal,
       List<DeliveryId> deliveries,
       List<DeliveryId> acquiredDeliveries,
       @Nullable Attempt attempt) {
@@ -113,6 +121,9 @@ final class TransactionView implements TransactionInput {
     this.objectTable = objectTable;
     this.channelTable = channelTable;
     this.scheduler = scheduler;
+    this.principal = principal;
+    permissions =
+        term.access.hasProtectedNames() ? new TransactionAccess(term.access, principal) : null;
     this.deliveries = deliveries;
     this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
@@ -173,9 +184,36 @@ final class TransactionView implements TransactionInput {
   }
 
   @Override
+  public String getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public @Nullable AccessCheck getAccessCheck() {
+    return permissions;
+  }
+
+  /** Returns what stands of {@code evaluation}, a run on this view. */
+  Evaluation checkAccess(Evaluation evaluation) {
+    return permissions == null ? evaluation : permissions.checkOutcome(evaluation, this::getObject);
+  }
+
+  private boolean isDenied(ObjectName name, int mask) {
+    return permissions != null && !permissions.checkName(name, mask);
+  }
+
+  private void recordMiss(@Nullable ObjectName channel) {
+    if (permissions != null) {
+      permissions.recordMiss(channel);
+    }
+  }
+
+  @Override
   public boolean isAvailable(ObjectName name) {
     if (name.equals(availableName)) {
       return true;
+    } else if (isDenied(name, TransactionAccess.OBJECT_MASK)) {
+      return false;
     }
     boolean isLocal = term.ownsKey(name);
     RemoteObjects.Entry entry = isLocal ? null : findRemoteEntry(name);
@@ -183,10 +221,13 @@ final class TransactionView implements TransactionInput {
     if (isAvailable) {
       availableName = name;
       availableEntry = entry;
-    } else if (attempt != null && neededNames == null) {
+      return true;
+    }
+    recordMiss(/* channel= */ null);
+    if (attempt != null && neededNames == null) {
       neededNames = listUsedNames().merge(new Footprint(List.of(name), List.of(), List.of()));
     }
-    return isAvailable;
+    return false;
   }
 
   /** Returns the available keys that the run of an attempt used, and all its channels. */
@@ -277,8 +318,11 @@ final class TransactionView implements TransactionInput {
   @Override
   public boolean isDeliveryRevoked(int index) {
     DeliveryId delivery = deliveries.get(index);
-    if (isMissing(delivery)) {
+    if (isDenied(delivery.channel(), Permission.TAKE.mask)) {
+      return true;
+    } else if (isMissing(delivery)) {
       hasUsedMissingDelivery = true;
+      recordMiss(/* channel= */ null);
       return false;
     }
     LinkMessage.GrantedValues values = findValues(delivery.channel());
@@ -299,6 +343,9 @@ final class TransactionView implements TransactionInput {
 
   @Override
   public PutAccess getPutAccess(ObjectName channel) {
+    if (isDenied(channel, Permission.PUT.mask)) {
+      return PutAccess.NOT_RESERVED;
+    }
     PutAccess access = findPutAccess(channel);
     UnadmittedPuts puts = UnadmittedPuts.findPuts(unadmittedPuts, channel);
     if (puts != null && (access == PutAccess.OPEN || access == PutAccess.OPEN_FOR_REQUEUE)) {
@@ -306,7 +353,9 @@ final class TransactionView implements TransactionInput {
       access =
           hasDelivery && puts.areBlocked() ? PutAccess.OPEN_FOR_REQUEUE : PutAccess.NOT_RESERVED;
     }
-    if (access == PutAccess.OPEN_FOR_REQUEUE) {
+    if (access == PutAccess.NOT_RESERVED) {
+      recordMiss(channel);
+    } else if (access == PutAccess.OPEN_FOR_REQUEUE) {
       requeueChannels = requeueChannels.isEmpty() ? new HashSet<>() : requeueChannels;
       requeueChannels.add(channel);
     }

@@ -112,7 +112,13 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
                 && orderedCalls.hasRunningCall(session.getId(), operation.keys().get(0))
             ? CallRunner.Discovery.NONE
             : runner.tryRunLocally(
-                session.getId(), sequence, operation, footprint, timeoutMillis, run);
+                session.getId(),
+                session.session.getPrincipal(),
+                sequence,
+                operation,
+                footprint,
+                timeoutMillis,
+                run);
     if (discovery == null) {
       return;
     }
@@ -121,6 +127,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             this,
             ++lastTransactionId,
             new RequestId(term.shard, session.getId(), sequence),
+            session.session.getPrincipal(),
             operation,
             footprint,
             failsFast,

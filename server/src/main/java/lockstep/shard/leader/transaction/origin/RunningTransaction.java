@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningTransaction extends RunningRequest implements LocalRequest {
   final long id;
   final RequestId request;
+  final String principal;
   final Operation.Transact operation;
   final boolean failsFast;
 
@@ -87,6 +88,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
       OriginLeader origin,
       long id,
       RequestId request,
+      String principal,
       Operation.Transact operation,
       Footprint prediction,
       boolean failsFast,
@@ -96,6 +98,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     this.origin = origin;
     this.id = id;
     this.request = request;
+    this.principal = principal;
     this.operation = operation;
     this.prediction = prediction;
     footprint = prediction;
@@ -110,6 +113,7 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
     List<DeliveryId> deliveries = operation.listAllDeliveries();
     return new LinkMessage.Forward(
         request,
+        principal,
         ++forwardCount,
         operation.call(),
         names,

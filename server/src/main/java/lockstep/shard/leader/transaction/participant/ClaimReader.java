@@ -57,7 +57,7 @@ public final class ClaimReader {
       DeliveryId delivery = footprint.deliveries().get(index);
       if (!channelTable.isDeliveryLocked(delivery)) {
         revokedDeliveries.add(delivery);
-      } else if (term.findPressure() != null) {
+      } else if (term.findPressure() != null || term.quotas.isNearlyFull(delivery.channel())) {
         deliverySizes.add(
             new LinkMessage.DeliverySize(delivery, channelTable.getDeliveryBytes(delivery)));
       }

@@ -68,6 +68,6 @@ class WaitQueueTest {
     Operation.Transact operation =
         new Operation.Transact(new Call(null, new byte[0]), List.of(), List.of(), List.of());
     return new RunningTransaction(
-        null, id, new RequestId(0, 1, id), operation, Footprint.EMPTY, false, null, 0);
+        null, id, new RequestId(0, 1, id), "", operation, Footprint.EMPTY, false, null, 0);
   }
 }

@@ -1,0 +1,102 @@
+package lockstep.simulation.workload;
+
+import static lockstep.simulation.environment.Scheduler.MILLISECOND;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import lockstep.checker.AccessChecker;
+import lockstep.protocol.ObjectName;
+import lockstep.shard.access.AccessPolicy;
+import lockstep.shard.access.Permission;
+import lockstep.simulation.environment.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few keys and a channel under one prefix. The clients with the certificate {@link #OWNER} always
+ * have every permission on it, and an administrator keeps changing those of {@link #GUEST}.
+ */
+public final class AccessWorkload {
+  static final String OWNER = "owner";
+  static final String GUEST = "guest";
+
+  private static final double PROBABILITY = 0.25;
+
+  /** Above the ids of the other workloads' keys. */
+  private static final long FIRST_KEY_ID = 2_000_000_000_000L;
+
+  private static final int KEY_COUNT = 3;
+
+  /** No workload reaches it, so any refusal is a bug. */
+  private static final long QUOTA_BYTES = 1L << 40;
+
+  final String prefix;
+  final List<Key> protectedKeys;
+  final List<Key> openKeys;
+  final ObjectName channel;
+  final AccessChecker checker = new AccessChecker(Permission.ALL);
+
+  /** By id, when each write and put started. */
+  final Map<Long, Long> startTimes = new HashMap<>();
+
+  private final Scheduler scheduler;
+
+  private AccessWorkload(Scheduler scheduler, int generation) {
+    this.scheduler = scheduler;
+    prefix = "team" + generation + "/";
+    long firstId = FIRST_KEY_ID + 2L * KEY_COUNT * generation;
+    protectedKeys = createKeys(prefix, firstId);
+    openKeys = createKeys("open" + generation + "/", firstId + KEY_COUNT);
+    channel = ObjectName.of(prefix + "channel");
+  }
+
+  /** Returns null for the seeds whose clients have no certificates. */
+  static @Nullable AccessWorkload drawWorkload(Scheduler scheduler, int generation) {
+    return scheduler.drawBoolean(PROBABILITY) ? new AccessWorkload(scheduler, generation) : null;
+  }
+
+  private static List<Key> createKeys(String prefix, long firstId) {
+    return LongStream.range(firstId, firstId + KEY_COUNT)
+        .mapToObj(id -> new Key(id, ObjectName.of(prefix + id % 100), null))
+        .toList();
+  }
+
+  /** Starts the actions of {@code client}, which continue until it is finishing. */
+  void scheduleActions(SimulatedClient client) {
+    scheduleAction(client.context, new AccessActions(client, this));
+  }
+
+  private void scheduleAction(ClientContext context, AccessActions actions) {
+    context.loop.schedule(
+        scheduler.drawLogUniform(MILLISECOND, 400 * MILLISECOND),
+        () -> {
+          if (context.isFinishing || context.isClosing) {
+            actions.stop();
+          } else {
+            actions.startAction();
+            scheduleAction(context, actions);
+          }
+        });
+  }
+
+  /** Returns a random change of the guest's permissions. {@link #finishChange} must follow. */
+  public UnaryOperator<AccessPolicy> startChange() {
+    int mask =
+        scheduler.drawElement(
+            List.of(0, Permission.ALL, scheduler.getRandom().nextInt(Permission.ALL)));
+    String quotaPrefix = scheduler.drawElement(List.of("", prefix));
+    scheduler.trace("the guest gets the permissions", Permission.formatMask(mask, ","));
+    checker.startChange(mask, scheduler.takeTimestamp());
+    return policy ->
+        policy
+            .withGrant(prefix, OWNER, Permission.ALL)
+            .withGrant(prefix, GUEST, mask)
+            .withQuota(quotaPrefix, QUOTA_BYTES);
+  }
+
+  public void finishChange() {
+    checker.finishChange(scheduler.takeTimestamp());
+  }
+}

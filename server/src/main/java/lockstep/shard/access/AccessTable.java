@@ -1,0 +1,78 @@
+package lockstep.shard.access;
+
+import java.io.IOException;
+import java.util.List;
+import lockstep.shard.access.AccessPolicy.Quota;
+import lockstep.shard.object.ObjectTable;
+import lockstep.shard.snapshot.SnapshotReader;
+import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.wire.Codec;
+
+/**
+ * A shard's copy of the {@link AccessPolicy}, and the size of its objects under each quota. Every
+ * replica keeps those sizes current, so that a new leader need not count them.
+ */
+public final class AccessTable {
+  private static final Codec<AccessPolicy> POLICY_CODEC = Codec.of(AccessPolicy.class);
+
+  private final ObjectTable objects;
+  private AccessPolicy policy = AccessPolicy.EMPTY;
+  private GrantIndex grants = new GrantIndex(policy);
+  private PrefixIndex quotaPrefixes = new PrefixIndex(List.of());
+  private long[] objectBytes = {};
+
+  public AccessTable(ObjectTable objects) {
+    this.objects = objects;
+  }
+
+  public AccessPolicy getPolicy() {
+    return policy;
+  }
+
+  public GrantIndex getGrants() {
+    return grants;
+  }
+
+  /** Returns the index of the prefixes of {@link AccessPolicy#quotas}. */
+  public PrefixIndex getQuotaPrefixes() {
+    return quotaPrefixes;
+  }
+
+  /** Returns the size of this shard's atoms and refs under each quota. */
+  public long[] copyObjectBytes() {
+    return objectBytes.clone();
+  }
+
+  /** A change of the quotas' prefixes reads the name of every object. */
+  public void setPolicy(AccessPolicy newPolicy) {
+    List<String> prefixes = listQuotaPrefixes(newPolicy);
+    boolean needsCount = !prefixes.equals(listQuotaPrefixes(policy));
+    policy = newPolicy;
+    grants = new GrantIndex(newPolicy);
+    if (needsCount) {
+      quotaPrefixes = new PrefixIndex(prefixes);
+      objectBytes = new long[prefixes.size()];
+      objects.setSizeObserver(prefixes.isEmpty() ? null : this::addObjectBytes);
+    }
+  }
+
+  private static List<String> listQuotaPrefixes(AccessPolicy policy) {
+    return policy.quotas().stream().map(Quota::prefix).toList();
+  }
+
+  private void addObjectBytes(byte[] buffer, int nameStart, int nameEnd, long byteCount) {
+    for (int index = quotaPrefixes.findLongest(buffer, nameStart, nameEnd);
+        index != PrefixIndex.NONE;
+        index = quotaPrefixes.getParent(index)) {
+      objectBytes[index] += byteCount;
+    }
+  }
+
+  public void capture(SnapshotWriter snapshot) {
+    snapshot.add(POLICY_CODEC, policy);
+  }
+
+  public void restore(SnapshotReader snapshot) throws IOException {
+    setPolicy(snapshot.read(POLICY_CODEC));
+  }
+}

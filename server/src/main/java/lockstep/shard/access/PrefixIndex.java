@@ -1,0 +1,82 @@
+package lockstep.shard.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Finds the prefixes of a name among a fixed list, by binary search. */
+public final class PrefixIndex {
+  public static final int NONE = -1;
+
+  private final byte[][] prefixes;
+  private final int[] parents;
+
+  /** {@code sortedPrefixes} are distinct, and in the order of their UTF-8 bytes. */
+  PrefixIndex(List<String> sortedPrefixes) {
+    prefixes = sortedPrefixes.stream().map(prefix -> prefix.getBytes(UTF_8)).toArray(byte[][]::new);
+    parents = new int[prefixes.length];
+    for (int index = 0; index < prefixes.length; index++) {
+      parents[index] = findAncestor(index - 1, prefixes[index], 0, prefixes[index].length);
+    }
+  }
+
+  public boolean isEmpty() {
+    return prefixes.length == 0;
+  }
+
+  /** Returns the index of the longest prefix of {@code name}, or {@link #NONE}. */
+  public int findLongest(byte[] name) {
+    return findLongest(name, 0, name.length);
+  }
+
+  /** As {@link #findLongest(byte[])}, for the name from {@code start} to {@code end}. */
+  int findLongest(byte[] buffer, int start, int end) {
+    // Every prefix of the name is also a prefix of the last entry that does not follow the name.
+    return findAncestor(findLastUpTo(buffer, start, end), buffer, start, end);
+  }
+
+  /** Returns the index of the longest proper prefix of entry {@code index}, or {@link #NONE}. */
+  public int getParent(int index) {
+    return parents[index];
+  }
+
+  /** Returns the indexes of the entries that start with {@code prefix}, and are longer. */
+  int[] listExtensions(byte[] prefix) {
+    int first = findLastUpTo(prefix, 0, prefix.length) + 1;
+    int end = first;
+    while (end < prefixes.length && startsWith(prefixes[end], 0, prefixes[end].length, prefix)) {
+      end++;
+    }
+    return IntStream.range(first, end).toArray();
+  }
+
+  private int findLastUpTo(byte[] buffer, int start, int end) {
+    int low = 0;
+    int high = prefixes.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      byte[] prefix = prefixes[middle];
+      if (Arrays.compareUnsigned(prefix, 0, prefix.length, buffer, start, end) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
+  }
+
+  private int findAncestor(int firstIndex, byte[] buffer, int start, int end) {
+    int index = firstIndex;
+    while (index != NONE && !startsWith(buffer, start, end, prefixes[index])) {
+      index = parents[index];
+    }
+    return index;
+  }
+
+  private static boolean startsWith(byte[] buffer, int start, int end, byte[] prefix) {
+    return Arrays.equals(
+        buffer, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+  }
+}

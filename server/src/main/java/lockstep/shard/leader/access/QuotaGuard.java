@@ -1,0 +1,208 @@
+package lockstep.shard.leader.access;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.TopicName;
+import lockstep.shard.ShardStatistics;
+import lockstep.shard.access.AccessPolicy.Quota;
+import lockstep.shard.access.AccessTable;
+import lockstep.shard.access.PrefixIndex;
+import lockstep.shard.channel.Channel;
+import lockstep.shard.topic.Partition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses growth under a prefix whose quota is used up. Its estimate of the usage is the sum of
+ * this shard's last measurement, the growth that it has admitted since, and what shard 0 last
+ * reported of the other shards. Each array has one element per quota.
+ */
+public final class QuotaGuard {
+  /** What an empty channel counts, and what creating a topic needs. */
+  private static final int CHANNEL_BYTES = 1024;
+
+  /** The growth that each acknowledgement allows its transaction, so that a backlog can drain. */
+  private static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
+
+  /** Such allowances end once the usage exceeds the quota by this fraction. */
+  private static final int OVERDRAFT_DIVISOR = 4;
+
+  /** A quota is nearly full once less than this fraction is free. */
+  private static final int NEARLY_FULL_DIVISOR = 8;
+
+  private final AccessTable table;
+  private final Creations creations;
+  private final IntArrayList pendingIndexes = new IntArrayList();
+  private List<Quota> quotas = List.of();
+  private long[] localBytes = {};
+  private long[] remoteBytes = {};
+  private long[] admittedBytes = {};
+
+  /** The growth of the request that is being checked, at {@link #pendingIndexes}. */
+  private long[] pendingBytes = {};
+
+  public QuotaGuard(AccessTable table, Creations creations) {
+    this.table = table;
+    this.creations = creations;
+    adoptQuotas();
+  }
+
+  /** Follows each change of the policy. A prefix that keeps a quota keeps its remote usage. */
+  public void adoptQuotas() {
+    List<String> previousPrefixes = quotas.stream().map(Quota::prefix).toList();
+    long[] previousBytes = remoteBytes;
+    quotas = table.getPolicy().quotas();
+    remoteBytes =
+        quotas.stream()
+            .mapToInt(quota -> previousPrefixes.indexOf(quota.prefix()))
+            .mapToLong(index -> index < 0 ? 0 : previousBytes[index])
+            .toArray();
+    admittedBytes = new long[quotas.size()];
+    pendingBytes = new long[quotas.size()];
+    var unused = measureUsage();
+  }
+
+  public boolean hasQuotas() {
+    return remoteBytes.length > 0;
+  }
+
+  /** Measures this shard's usage, and returns how many channels and partitions it has read. */
+  public int measureUsage() {
+    localBytes = table.copyObjectBytes();
+    Arrays.fill(admittedBytes, 0);
+    if (!hasQuotas()) {
+      return 0;
+    }
+    for (Channel channel : creations.channelTable().getChannels()) {
+      // The window of a subscription is a copy of values in its partition.
+      if (!channel.getName().isTopicName()) {
+        addLocalBytes(
+            channel.getName(),
+            CHANNEL_BYTES
+                + channel.getByteCount()
+                + ShardStatistics.VALUE_OVERHEAD_BYTES * channel.countAllValues());
+      }
+    }
+    for (Partition partition : creations.topicTable().getPartitions()) {
+      addLocalBytes(partition.getName(), partition.countBytes());
+    }
+    return creations.channelTable().getChannelCount()
+        + creations.topicTable().getPartitions().size();
+  }
+
+  private void addLocalBytes(ObjectName name, long byteCount) {
+    for (int index = findQuota(name); index != PrefixIndex.NONE; index = findOuterQuota(index)) {
+      localBytes[index] += byteCount;
+    }
+  }
+
+  /** Returns the last measurement, which nobody may modify. */
+  public long[] getLocalBytes() {
+    return localBytes;
+  }
+
+  public void setRemoteBytes(long[] byteCounts) {
+    remoteBytes = byteCounts;
+  }
+
+  /** Returns the room under quota {@code index}, which is negative if that is exceeded. */
+  public long estimateFreeBytes(int index) {
+    return quotas.get(index).maxBytes()
+        - localBytes[index]
+        - admittedBytes[index]
+        - remoteBytes[index];
+  }
+
+  /** Returns whether any quota of {@code name} has little room, or none. */
+  public boolean isNearlyFull(ObjectName name) {
+    for (int index = findQuota(name); index != PrefixIndex.NONE; index = findOuterQuota(index)) {
+      if (estimateFreeBytes(index) <= quotas.get(index).maxBytes() / NEARLY_FULL_DIVISOR) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Admits the growth of {@code operation}, or returns why a quota refuses it. */
+  public Result.@Nullable Failed admitOperation(Operation.ChannelOperation operation) {
+    if (!hasQuotas()) {
+      return null;
+    }
+    ObjectName name = operation.channel();
+    long valueBytes = (long) ShardStatistics.VALUE_OVERHEAD_BYTES + operation.getPayloadBytes();
+    if (operation.isPut()
+        || operation instanceof Operation.Offer
+        || operation instanceof Operation.Reserve) {
+      Channel channel = creations.channelTable().findChannel(name);
+      if (name.isTopicName() || (channel != null && !channel.isClosed())) {
+        addGrowth(name, valueBytes);
+      }
+    } else if (creations.isCreation(operation)
+        && TopicName.findKind(name) != TopicName.Kind.PARTITION) {
+      addGrowth(name, CHANNEL_BYTES);
+    }
+    // Its clause of alts! has already won.
+    return admitGrowth(operation instanceof Operation.PutReserved ? valueBytes : 0);
+  }
+
+  /** Adds {@code byteCount}, which may be negative, to the growth of the current request. */
+  public void addGrowth(ObjectName name, long byteCount) {
+    for (int index = byteCount == 0 ? PrefixIndex.NONE : findQuota(name);
+        index != PrefixIndex.NONE;
+        index = findOuterQuota(index)) {
+      if (pendingBytes[index] == 0) {
+        pendingIndexes.add(index);
+      }
+      pendingBytes[index] += byteCount;
+    }
+  }
+
+  /** Ends the current request, a transaction, and returns why a quota refuses it, or null. */
+  public Result.@Nullable Failed admitTransaction(int acknowledgementCount) {
+    return admitGrowth((long) BYTES_PER_ACKNOWLEDGEMENT * acknowledgementCount);
+  }
+
+  private Result.@Nullable Failed admitGrowth(long allowanceBytes) {
+    Result.Failed refusal = null;
+    for (int position = 0; position < pendingIndexes.size() && refusal == null; position++) {
+      refusal = findRefusal(pendingIndexes.getInt(position), allowanceBytes);
+    }
+    for (int position = 0; position < pendingIndexes.size(); position++) {
+      int index = pendingIndexes.getInt(position);
+      admittedBytes[index] += refusal == null ? Math.max(pendingBytes[index], 0) : 0;
+      pendingBytes[index] = 0;
+    }
+    pendingIndexes.clear();
+    return refusal;
+  }
+
+  private Result.@Nullable Failed findRefusal(int index, long allowanceBytes) {
+    Quota quota = quotas.get(index);
+    long growthBytes = pendingBytes[index];
+    long freeBytes = estimateFreeBytes(index);
+    if (growthBytes <= Math.max(freeBytes, 0)
+        || (growthBytes <= allowanceBytes && -freeBytes <= quota.maxBytes() / OVERDRAFT_DIVISOR)) {
+      return null;
+    }
+    return new Result.Failed(
+        FailureKind.LIMIT_EXCEEDED,
+        ("the prefix \"%s\" uses about %d bytes of its quota of %d, and cannot grow by %d; delete"
+                + " objects, drain channels or subscriptions, or raise it with `lockstep quota`")
+            .formatted(
+                quota.prefix(), quota.maxBytes() - freeBytes, quota.maxBytes(), growthBytes));
+  }
+
+  private int findQuota(ObjectName name) {
+    return hasQuotas()
+        ? table.getQuotaPrefixes().findLongest(TopicName.getOwnerBytes(name))
+        : PrefixIndex.NONE;
+  }
+
+  private int findOuterQuota(int index) {
+    return table.getQuotaPrefixes().getParent(index);
+  }
+}

@@ -1,0 +1,310 @@
+package lockstep.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static lockstep.shard.access.Permission.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.FailureKind;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
+import lockstep.shard.access.AccessPolicy;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The interleavings of permissions and quotas. The harness tests each operation of the API. */
+class AccessTest {
+  private static final String PREFIX = "team/";
+
+  private final ShardFixture fixture = new ShardFixture(3);
+  private final ObjectName secret = fixture.createName(PREFIX + "secret", 1);
+  private final ObjectName channel = fixture.createName(PREFIX + "tasks", 1);
+  private final ObjectName open = fixture.createName("open", 2);
+  private final TestClient owner = fixture.connect(1, "owner");
+  private final TestClient guest = fixture.connect(1, "guest");
+
+  @BeforeEach
+  void createObjects() {
+    owner.append("a", secret);
+    owner.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    changePolicy(policy -> policy.withGrant(PREFIX, "owner", ALL).withGrant(PREFIX, "guest", ALL));
+  }
+
+  @AfterEach
+  void checkReplicas() {
+    fixture.checkReplicas();
+  }
+
+  private AccessPolicy getPolicy(int shard) {
+    ShardReport report =
+        fixture.shards.get(shard).leader.inspect(new ShardQuery.DescribeAccess()).get();
+    return ((ShardReport.Access) report).policy();
+  }
+
+  private void changePolicy(UnaryOperator<AccessPolicy> change) {
+    fixture.shards.get(0).leader.changePolicy(change.apply(getPolicy(0)));
+    fixture.settle();
+  }
+
+  private void revokeGuest() {
+    changePolicy(policy -> policy.withGrant(PREFIX, "guest", 0));
+  }
+
+  @Test
+  void idleShardsFallSilentOnceAllHaveThePolicy() {
+    assertThat(getPolicy(2)).isEqualTo(getPolicy(0)).isNotEqualTo(AccessPolicy.EMPTY);
+    fixture.checkQuiescence();
+  }
+
+  @Test
+  void changeOfAnOutdatedPolicyIsIgnored() {
+    AccessPolicy outdated = getPolicy(0);
+    revokeGuest();
+    AccessPolicy current = getPolicy(0);
+
+    changePolicy(policy -> outdated.withQuota(PREFIX, 1L));
+
+    assertThat(getPolicy(0)).isEqualTo(current);
+  }
+
+  @Test
+  void shardThatWasDownAdoptsTheChangeAndNeedsNoOtherToEnforceIt() {
+    fixture.shards.get(1).isDown = true;
+    revokeGuest();
+    fixture.failOver(1);
+    fixture.settle();
+    fixture.shards.get(0).isDown = true;
+    fixture.failOver(1);
+    owner.reconnect();
+    guest.reconnect();
+
+    long denied = guest.append("g", secret);
+    long permitted = owner.append("o", secret);
+    fixture.settle();
+
+    assertThat(guest.getFailure(denied)).isEqualTo(FailureKind.FORBIDDEN);
+    assertThat(owner.getReturned(permitted)).isEqualTo("ao");
+  }
+
+  @Test
+  void forcedShardRegainsTheChangesThatItHasLost() {
+    for (int shard = 0; shard < 2; shard++) {
+      StateMachine survivor = fixture.shards.get(shard).copyCommittedState();
+      String principal = "client" + shard;
+      changePolicy(policy -> policy.withGrant(PREFIX, principal, ALL));
+      AccessPolicy expected = getPolicy(0);
+
+      fixture.shards.get(shard).forceState(survivor, shard + 1);
+      fixture.failOver(shard);
+      fixture.settle();
+
+      assertThat(getPolicy(shard)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void changeAfterAForcedRecoveryPrevailsOverThoseOfAShardThatIsDown() {
+    StateMachine survivor = fixture.shards.get(0).copyCommittedState();
+    changePolicy(policy -> policy.withQuota("first", 1L));
+    changePolicy(policy -> policy.withQuota("second", 1L));
+    fixture.shards.get(1).isDown = true;
+    fixture.shards.get(2).isDown = true;
+    fixture.shards.get(0).forceState(survivor, 1);
+    fixture.failOver(0);
+    revokeGuest();
+
+    fixture.failOver(1);
+    fixture.failOver(2);
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(getPolicy(1).findProtection(PREFIX).findGrant("guest")).isNull();
+  }
+
+  @Test
+  void forwardedTransactionKeepsItsPrincipal() {
+    revokeGuest();
+    TestClient remoteOwner = fixture.connect(0, "owner");
+    TestClient remoteGuest = fixture.connect(0, "guest");
+
+    long permitted = remoteOwner.append("o", secret, open);
+    long denied = remoteGuest.append("g", open, secret);
+    fixture.settle();
+
+    assertThat(fixture.findMessages(LinkMessage.Forward.class)).hasSize(2);
+    assertThat(remoteOwner.getReturned(permitted)).isEqualTo("o");
+    assertThat(remoteGuest.getFailure(denied)).isEqualTo(FailureKind.FORBIDDEN);
+    assertThat(fixture.readValue(open)).isEqualTo("o");
+  }
+
+  @Test
+  void predictedOrGuessedNameIsNoDenial() {
+    revokeGuest();
+
+    long predicted = guest.transact(List.of(secret, open), run -> run.append(open, "p"));
+    long guessed =
+        guest.transact(
+            List.of(),
+            run -> {
+              run.guessedKeys = List.of(secret);
+              return run.append(open, "g");
+            });
+    fixture.settle();
+
+    assertThat(guest.getReturned(predicted)).contains("p");
+    assertThat(guest.getReturned(guessed)).contains("g");
+  }
+
+  @Test
+  void deniedKeyBehindAFullChannelWaitsForRoom() {
+    ObjectName full = fixture.createName("full", 1);
+    guest.call(new Operation.CreateChannel(full, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)));
+    guest.put(full, "first");
+    revokeGuest();
+
+    long sequence = guest.transact(List.of(), run -> run.put(full, "next") + run.read(secret));
+    fixture.settle();
+    assertThat(guest.results).doesNotContainKey(sequence);
+    guest.call(new Operation.Poll(full));
+
+    assertThat(guest.getFailure(sequence)).isEqualTo(FailureKind.FORBIDDEN);
+  }
+
+  @Test
+  void readAndWatchThatWaitAcrossARevocationAreDenied() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    fixture.connect(2, "owner").append("b", open, secret);
+    fixture.settle();
+    long readId = guest.read(secret);
+    long watch = guest.send(new Operation.Watch(secret));
+    revokeGuest();
+    assertThat(guest.results).doesNotContainKey(watch);
+
+    fixture.releaseMessages();
+
+    assertThat(guest.readValues).doesNotContainKey(readId);
+    assertThat(guest.findMessages(ServerMessage.ReadDenied.class)).hasSize(1);
+    assertThat(guest.getFailure(watch)).isEqualTo(FailureKind.FORBIDDEN);
+  }
+
+  @Test
+  void watchOfAnAbsentClientDoesNotResumeFromTheEventsOfOthers() {
+    owner.call(new Operation.Watch(secret));
+    guest.call(new Operation.Watch(secret));
+    guest.connection.close();
+    revokeGuest();
+    owner.append("b", secret);
+    fixture.settle();
+
+    guest.attach();
+    fixture.settle();
+
+    assertThat(guest.findMessages(ServerMessage.WatchEvent.class)).isEmpty();
+    assertThat(guest.findMessages(ServerMessage.WatchDenied.class)).hasSize(1);
+    assertThat(owner.findMessages(ServerMessage.WatchEvent.class)).hasSize(1);
+  }
+
+  @Test
+  void revocationReturnsDeliveriesAndRefusesParkedPuts() {
+    owner.put(channel, "first");
+    guest.demand(channel, 1);
+    owner.put(channel, "second");
+    long parked = guest.put(channel, "third");
+    fixture.settle();
+
+    revokeGuest();
+    owner.demand(channel, 3);
+
+    assertThat(guest.getFailure(parked)).isEqualTo(FailureKind.FORBIDDEN);
+    assertThat(owner.getDeliveredValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void transactionCannotAcknowledgeTheDeliveryOfAnotherPrincipal() {
+    revokeGuest();
+    owner.put(channel, "task");
+    owner.demand(channel, 1);
+
+    long sequence =
+        guest.transact(
+            List.of(),
+            List.of(owner.deliveries.get(0).id()),
+            List.of(),
+            run -> {
+              run.acknowledge(0);
+              return "";
+            });
+    fixture.settle();
+
+    assertThat(guest.getFailure(sequence)).isEqualTo(FailureKind.FORBIDDEN);
+    assertThat(owner.call(new Operation.Ack(owner.deliveries.get(0).id())))
+        .isEqualTo(new Result.Done());
+  }
+
+  @Test
+  void sessionDoesNotAttachWithAnotherPrincipal() {
+    fixture.failOver(1);
+    owner.principal = "guest";
+    owner.messages.clear();
+
+    owner.attach();
+    fixture.settle();
+
+    assertThat(owner.messages).singleElement().isInstanceOf(ServerMessage.SessionExpired.class);
+  }
+
+  @Test
+  void quotaCountsAllShardsAndHoldsWhileShardZeroIsDown() {
+    ObjectName large = fixture.createName(PREFIX + "large", 2);
+    owner.append("x".repeat(10_000), large);
+    changePolicy(policy -> policy.withQuota(PREFIX, 12_000L));
+    fixture.advanceTime(Duration.ofMillis(200));
+    fixture.shards.get(0).isDown = true;
+    fixture.advanceTime(Duration.ofSeconds(5));
+
+    long admitted = owner.append("x".repeat(500), secret);
+    long refused = owner.append("x".repeat(500), secret);
+    long put = owner.put(channel, "x".repeat(500));
+    long unrelated = owner.append("x".repeat(20_000), open);
+    long transfer =
+        owner.transact(List.of(), run -> run.append(secret, run.delete(large)).substring(0, 1));
+    fixture.settle();
+
+    assertThat(owner.getReturned(admitted)).hasSize(501);
+    assertThat(owner.getFailure(refused)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(owner.getFailure(put)).isEqualTo(FailureKind.LIMIT_EXCEEDED);
+    assertThat(owner.getReturned(unrelated)).hasSize(20_000);
+    assertThat(owner.getReturned(transfer)).isEqualTo("a");
+  }
+
+  @Test
+  void workerOverItsQuotaMayStoreWhatItsAcknowledgementFrees() {
+    owner.call(new Operation.Put(channel, "x".repeat(5000).getBytes(UTF_8)));
+    owner.demand(channel, 1);
+    changePolicy(policy -> policy.withQuota(PREFIX, 100L));
+    fixture.advanceTime(Duration.ofMillis(200));
+    ObjectName result = fixture.createName(PREFIX + "result", 2);
+    TestClient worker = fixture.connect(2, "owner");
+
+    long sequence =
+        worker.transact(
+            List.of(result),
+            List.of(owner.deliveries.get(0).id()),
+            List.of(),
+            run -> {
+              run.acknowledge(0);
+              return run.write(result, "x".repeat(4000));
+            });
+    fixture.settle();
+
+    assertThat(worker.getReturned(sequence)).hasSize(4000);
+  }
+}
