@@ -103,14 +103,15 @@ final class SubscriptionReaders {
 
     @Override
     public void cancel() {
-      commands.addAction(
-          () -> {
-            if (reader == null) {
-              handleEmpty();
-            } else {
-              reader.cancelTake(this);
-            }
-          });
+      commands.addAction(this::cancelOnLoop);
+    }
+
+    void cancelOnLoop() {
+      if (reader == null) {
+        handleEmpty();
+      } else {
+        reader.cancelTake(this);
+      }
     }
 
     private void complete(Runnable handlerCall) {
@@ -147,10 +148,10 @@ final class SubscriptionReaders {
   }
 
   /** No shard sees all of its deliveries, so it counts them itself and refills with takes. */
-  private final class Window extends RoutedCommand implements ConsumerWindow {
+  private final class Window extends RoutedCommand implements ConsumerWindow, TakeHandler {
     private final ObjectName subscription;
     private final WindowHandler handler;
-    private final ArrayDeque<WindowTake> takes = new ArrayDeque<>();
+    private final ArrayDeque<SingleTake> takes = new ArrayDeque<>();
     private final AtomicInteger releasedCount = new AtomicInteger();
     private int size;
     private int deliveredCount;
@@ -226,14 +227,12 @@ final class SubscriptionReaders {
     private void updateTakes() {
       int expectedCount = isStarted ? Math.max(0, size - deliveredCount) : 0;
       while (takes.size() < expectedCount) {
-        takes.add(new WindowTake());
-        getReader(subscription).addTake(takes.getLast());
+        takes.add(new SingleTake(subscription, this));
+        takes.getLast().start(router);
       }
       while (takes.size() > expectedCount) {
-        WindowTake take = takes.removeLast();
-        take.isCancelled = true;
         cancelledCount++;
-        getReader(subscription).cancelTake(take);
+        takes.removeLast().cancelOnLoop();
       }
       if (isClosing && !isClosed && cancelledCount == 0) {
         isClosed = true;
@@ -242,45 +241,46 @@ final class SubscriptionReaders {
       }
     }
 
-    private final class WindowTake implements TakeHandler {
-      boolean isCancelled;
-
-      /** Returns whether the take was still expected to get a value. */
-      private boolean finishTake() {
-        cancelledCount -= isCancelled ? 1 : 0;
-        return !isCancelled && takes.remove(this);
+    /** Returns whether the take that has ended was still expected to get a value. */
+    private boolean finishTake() {
+      // The reader ends the takes that were not cancelled in their order.
+      if (!takes.isEmpty() && takes.getFirst().hasEnded) {
+        takes.removeFirst();
+        return true;
       }
+      cancelledCount--;
+      return false;
+    }
 
-      @Override
-      public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
-        finishTake();
-        deliveredCount++;
-        commands.scheduler.callHandler(() -> handler.handleDelivery(delivery, epoch));
-        updateTakes();
-      }
+    @Override
+    public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
+      finishTake();
+      deliveredCount++;
+      commands.scheduler.callHandler(() -> handler.handleDelivery(delivery, epoch));
+      updateTakes();
+    }
 
-      @Override
-      public void handleEmpty() {
-        finishTake();
-        updateTakes();
-      }
+    @Override
+    public void handleEmpty() {
+      finishTake();
+      updateTakes();
+    }
 
-      @Override
-      public void handleDrained() {
-        endTake(handler::handleDrained);
-      }
+    @Override
+    public void handleDrained() {
+      endTake(handler::handleDrained);
+    }
 
-      @Override
-      public void handleFailure(RequestFailure failure) {
-        endTake(() -> handler.handleFailure(failure));
-      }
+    @Override
+    public void handleFailure(RequestFailure failure) {
+      endTake(() -> handler.handleFailure(failure));
+    }
 
-      private void endTake(Runnable handlerCall) {
-        if (finishTake()) {
-          stopDemand(handlerCall);
-        }
-        updateTakes();
+    private void endTake(Runnable handlerCall) {
+      if (finishTake()) {
+        stopDemand(handlerCall);
       }
+      updateTakes();
     }
   }
 }
