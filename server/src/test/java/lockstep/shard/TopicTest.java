@@ -2,6 +2,7 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import lockstep.memory.ResourcePressure;
@@ -137,6 +138,43 @@ class TopicTest {
         .isEqualTo(1);
     sendAfterTransaction(new Operation.UseTopic(feed, new TopicRequest.Seek(TopicRequest.LATEST)));
     assertThat(drainFeed()).isZero();
+  }
+
+  @Test
+  void aDiscoveredKeyOfATopicKeepsTheGrantsOfOtherShards() {
+    ShardFixture cluster = new ShardFixture(3, new ShardOptions(Timeouts.DEFAULTS, 1024, LAYOUT));
+    ObjectName partition = TOPIC.listPartitions().get(0);
+    int topicShard = new ShardMap(3).getOwner(partition);
+    int coordinatorShard = (topicShard + 1) % 3;
+    int participantShard = (topicShard + 2) % 3;
+    cluster
+        .connect(topicShard)
+        .call(
+            new Operation.UseTopic(
+                partition,
+                new TopicRequest.CreatePartition(
+                    new TopicSettings(1, 0, TopicSettings.UNLIMITED_BYTES))));
+    ObjectName localKey = cluster.createName("local", coordinatorShard);
+    ObjectName remoteKey = cluster.createName("remote", participantShard);
+    ObjectName target = TopicName.createKeyName(TOPIC.toObjectName(), 1);
+    List<Integer> proposalTargets = new ArrayList<>();
+    cluster.holdMessages(
+        envelope -> {
+          if (envelope.message() instanceof LinkMessage.Propose) {
+            proposalTargets.add(envelope.target());
+          }
+          return false;
+        });
+
+    TestClient coordinator = cluster.connect(coordinatorShard);
+    long transaction =
+        coordinator.transact(
+            List.of(localKey, remoteKey),
+            run -> run.append(localKey, "a") + run.append(remoteKey, "b") + run.put(target, "c"));
+    cluster.settle();
+
+    assertThat(coordinator.getReturned(transaction)).isEqualTo("abtrue");
+    assertThat(proposalTargets).containsExactly(participantShard, topicShard);
   }
 
   @Test

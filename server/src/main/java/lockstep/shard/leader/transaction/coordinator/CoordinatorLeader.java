@@ -116,7 +116,7 @@ public final class CoordinatorLeader {
     attempt.bundle = bundles.findContent(job.call());
     attempt.basis = basis;
     sequencer.addAttempt(attempt);
-    sequencer.extendAttempt(attempt, footprint, /* keepsRank= */ false);
+    sequencer.extendAttempt(attempt, footprint, Sequencer.RankChoice.NEW);
     selector.countAttempt(attempt.localPart, basis, term.shard);
     return attempt.getId();
   }
@@ -395,8 +395,18 @@ public final class CoordinatorLeader {
     } else {
       attempt.basis = selector.findMatch(extended).basis();
       selector.countAttempt(routed.findPart(term.shard), attempt.basis, term.shard);
-      sequencer.extendAttempt(attempt, routed, ++attempt.discoveryCount > MAX_REQUEUED_DISCOVERIES);
+      sequencer.extendAttempt(attempt, routed, chooseRank(++attempt.discoveryCount, addition));
     }
+  }
+
+  /** Few transactions share the key of a topic, so its shard can usually grant an old rank. */
+  private static Sequencer.RankChoice chooseRank(int discoveryCount, Footprint addition) {
+    if (discoveryCount > MAX_REQUEUED_DISCOVERIES) {
+      return Sequencer.RankChoice.BARRIER;
+    }
+    return addition.keys().isEmpty() && addition.putChannels().stream().allMatch(ObjectName::isTopicName)
+        ? Sequencer.RankChoice.PRESENT
+        : Sequencer.RankChoice.NEW;
   }
 
   /** {@code validatorShard} has an object whose validator uses {@code id}, if it is not null. */

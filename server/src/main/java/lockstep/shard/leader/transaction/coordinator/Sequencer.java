@@ -157,11 +157,18 @@ public final class Sequencer implements Retransmitter.Sender {
     return part;
   }
 
-  /**
-   * Adds {@code addition}, and proposes a rank. If {@code keepsRank}, that is the present one where
-   * possible, and nothing overtakes the attempt.
-   */
-  void extendAttempt(Attempt attempt, RoutedFootprint addition, boolean keepsRank) {
+  /** The rank that an attempt proposes for further names. */
+  enum RankChoice {
+    /** A new one, for which every participant grants again. */
+    NEW,
+    /** The present one where possible, so that its grants stay. */
+    PRESENT,
+    /** As {@link #PRESENT}, and nothing overtakes the attempt. */
+    BARRIER
+  }
+
+  /** Adds {@code addition}, and proposes a rank. */
+  void extendAttempt(Attempt attempt, RoutedFootprint addition, RankChoice choice) {
     attempt.footprint = attempt.footprint.merge(addition.getNames());
     for (int partIndex = 0; partIndex < addition.getPartCount(); partIndex++) {
       int owner = addition.getOwner(partIndex);
@@ -188,8 +195,8 @@ public final class Sequencer implements Retransmitter.Sender {
             attempt.footprint.keys(),
             attempt.localPart.deliveries(),
             attempt.footprint.putChannels()));
-    if (keepsRank && scheduler.findLowestRank(attempt) <= attempt.getRank()) {
-      scheduler.enqueueTicket(attempt, attempt.getRank(), true);
+    if (choice != RankChoice.NEW && scheduler.findLowestRank(attempt) <= attempt.getRank()) {
+      scheduler.enqueueTicket(attempt, attempt.getRank(), choice == RankChoice.BARRIER || attempt.parts.length == 0);
       sendProposals(attempt);
     } else {
       proposeRank(attempt, 0);
