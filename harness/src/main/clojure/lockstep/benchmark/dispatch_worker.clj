@@ -43,7 +43,7 @@
                       (lsa/ack! tasks task)
                       (let [driver (dispatch/apply-task! task charge)]
                         (lsa/put! events {:task (:id task) :parcel (:parcel task) :charge charge}
-                                  {:key (:serial @(:parcel task))})
+                                  {:key (:id @(:parcel task))})
                         driver)))))))
 
 (defn- select-dispatch-function [client channel-name ^DispatchSettings settings]

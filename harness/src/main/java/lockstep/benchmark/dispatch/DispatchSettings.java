@@ -66,7 +66,7 @@ public record DispatchSettings(
   public enum EventKey {
     /** The handle of the parcel. */
     CAPTURED,
-    /** The serial number of the parcel, which the transaction reads. */
+    /** The id in the value of the parcel, which the transaction reads. */
     COMPUTED
   }
 }
