@@ -18,11 +18,11 @@ Servers and clients shared 3 cores of an overloaded machine, and ran with the C1
 
 | Finding | Cause | Change |
 |---|---|---|
-| One take left all servers short of heap for good, and shards lost replicas (128 partitions of 1 MB values) | A window was never freed. Each subscriber that stopped with a backlog also kept up to 8 MiB | An idle window drops the values after its last delivery, and reads them again. The shortage now ends, but still occurs during the catch-up: a known issue |
+| One take left all servers short of heap for good, and shards lost replicas (128 partitions of 1 MB values) | A window was never freed. Each subscriber that stopped with a backlog also kept up to 8 MiB | An idle window drops the values after its last delivery, and reads them again. The shortage now ends, but still occurred during the catch-up, until [refills got a budget](topics.md#the-heap-during-a-catch-up) |
 | With truncated files, a backup failed all 8 attempts, and a subscriber got 6,132 of 12,000 values in 60 s | A read repaired only the 256 KiB that it met, and a backup restarted at each damaged block | A repair continues through its file and starts a scrub, and a backup waits for it. With other damage on each of three servers, the backup took 56 s and one restart |
 | Handled, missed and retained values added up to 10,001 of 10,000 | A transaction that had claimed its delivery committed after `:max-bytes` had deleted the window | Its acknowledgement lowers the count |
 | `get-stats` after a seek to an instant reported 6,000 for 3,000 | The seek had found only the segment | Statistics wait for it |
-| `force` said "nothing to force" for a block that no replica had | It recovers only shards without a majority | The manual was corrected; a known issue |
+| `force` said "nothing to force" for a block that no replica had | It recovers only shards without a majority | [`drop-lost-blocks`](topics.md#a-lost-block) |
 
 The first idea for idle windows needed no new state: every value from the head of the channel's queue on is undelivered. With few keys that queue is empty,
 because all values are blocked or were unblocked, so a window records its highest delivered id instead. 64 simulator seeds passed with an idle timeout of 0.

@@ -25,7 +25,32 @@ a catch-up of 200,000 events/s, at most 25% more server CPU when each dispatch p
 - The first transfer asked for one segment per round trip, and its source kept deleting. With blocks of a few values, 3 of 200 simulator seeds never finished a rebuild.
   A request now has up to 64 ranges, and a source keeps deleted files while it sends, unless it lacks space.
 - The first `--publish computed` derived its key from the version of a busy driver. It held about 2,300 of 8,000 tasks/s, probably because each further run found another key.
-  That is not fixed; the option now reads a stable field of the parcel.
+  That is not fixed.
+- The second `--publish computed` read the parcel's serial number, which is 0 for every parcel that a task updates. Its 2.1 times the CPU was the cost of one busy key, and was blamed on the second round.
+  The audit of the events showed that: with a prefetch of 16,384 it held one value at a time. The option now reads the parcel's id.
+
+## The heap during a catch-up
+
+A window accepted any one value, so 128 partitions of 1 MB values took 128 MB for each subscription, even for one take. A seek to an instant loaded as much.
+
+| Option | Verdict |
+|---|---|
+| Notices that load no value | Not built. It bounds only the wait, and a consumer with a prefetch would still hold one value of each partition |
+| One pool per server | Not built. A follower holds what other servers' pools admit, so each shard gets an equal share of a quarter of `max-state-size` instead |
+| A hard limit for all subscriptions | Not built. One subscriber that acknowledges nothing would stop the others. Each may always use one window, so the bound grows with subscriptions and shards, but not with partitions |
+| Evicting other windows for a poll | Not built. A poll instead ignores the windows that have a value to take |
+
+The partitions of a subscription take turns, with one read at a time, which also bounds the blocks in flight. On heaps of 256 MiB, three subscriptions then read 400 values of 1 MB on 128 partitions
+at once, with no shortage and no refused write (one run, 4 shards, 3 busy cores, 52 s).
+
+That shortage had also removed replicas. The planner gives up a replica if its node is overcommitted and lacks much of the shard's largest copy, which was meant for shards that grew while it was down.
+In a burst every follower is smaller than its leader, so this explains it, and a test of the planner reproduces it. A loaded voter now stays if all nodes of its shard are overcommitted.
+
+## A lost block
+
+`drop-lost-blocks` logs an ordinary `Trim`, so the gap is reported like that of `:max-bytes`. It is a command of its own, because an operator who forces one shard should not also delete values of another.
+Skipping only the block would keep more values, but needs holes in the log of a partition and in each feed. Two things stood in the way: the replicas' endless requests for the block counted as a transfer,
+which kept every deleted file of the shard, and the snapshot that omits the file could be minutes away.
 
 ## Replies do not wait for puts
 

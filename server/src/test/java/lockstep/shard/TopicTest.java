@@ -2,8 +2,8 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;

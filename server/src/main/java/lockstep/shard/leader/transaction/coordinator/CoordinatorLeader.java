@@ -404,7 +404,8 @@ public final class CoordinatorLeader {
     if (discoveryCount > MAX_REQUEUED_DISCOVERIES) {
       return Sequencer.RankChoice.BARRIER;
     }
-    return addition.keys().isEmpty() && addition.putChannels().stream().allMatch(ObjectName::isTopicName)
+    return addition.keys().isEmpty()
+            && addition.putChannels().stream().allMatch(ObjectName::isTopicName)
         ? Sequencer.RankChoice.PRESENT
         : Sequencer.RankChoice.NEW;
   }

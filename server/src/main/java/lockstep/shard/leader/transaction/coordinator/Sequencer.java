@@ -196,7 +196,8 @@ public final class Sequencer implements Retransmitter.Sender {
             attempt.localPart.deliveries(),
             attempt.footprint.putChannels()));
     if (choice != RankChoice.NEW && scheduler.findLowestRank(attempt) <= attempt.getRank()) {
-      scheduler.enqueueTicket(attempt, attempt.getRank(), choice == RankChoice.BARRIER || attempt.parts.length == 0);
+      scheduler.enqueueTicket(
+          attempt, attempt.getRank(), choice == RankChoice.BARRIER || attempt.parts.length == 0);
       sendProposals(attempt);
     } else {
       proposeRank(attempt, 0);
