@@ -251,6 +251,16 @@ class CutTest {
   }
 
   @Test
+  void lateCopyOfARequestDoesNotTakeItsAnswer() {
+    takeCut();
+    TestClient caller = requestCut(TTL_MILLIS);
+    lastHolderId--;
+    TestClient formerConnection = requestCut(TTL_MILLIS);
+
+    assertThat(awaitCut(formerConnection)).isEqualTo(awaitCut(caller));
+  }
+
+  @Test
   void cutExpires() {
     long cutId = awaitCut(requestCut(1000));
     fixture.advanceTime(Duration.ofMillis(900));
@@ -258,6 +268,16 @@ class CutTest {
     fixture.advanceTime(Duration.ofMillis(200));
     assertThat(scanCut(cutId)).containsOnly(LOST);
     fixture.checkQuiescence();
+  }
+
+  @Test
+  void repeatedRequestStartsItsTtlAgain() {
+    awaitCut(requestCut(1000));
+    fixture.advanceTime(Duration.ofMillis(900));
+    lastHolderId--;
+    long cutId = awaitCut(requestCut(1000));
+    fixture.advanceTime(Duration.ofMillis(900));
+    assertThat(scanCut(cutId)).containsExactly("1:a");
   }
 
   @Test

@@ -4,13 +4,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import lockstep.protocol.ClientMessage;
+import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ServerMessage;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.CutMessage;
@@ -64,7 +68,10 @@ public final class CutDriver {
   private final Term term;
   private final CutParticipant participant;
   private final int shardCount;
-  private final Map<Long, Caller> callersByHolder = new LinkedHashMap<>();
+
+  /** A holder can appear on several connections, of which any may be its current one. */
+  private final Set<Caller> callers = new LinkedHashSet<>();
+
   private @Nullable RunningCut cut;
   private long nextStartNanos;
 
@@ -80,18 +87,18 @@ public final class CutDriver {
   }
 
   public void openSnapshot(ClientEndpoint client, ClientMessage.OpenSnapshot request) {
-    if (callersByHolder.size() >= MAX_CALLER_COUNT) {
+    if (callers.size() >= MAX_CALLER_COUNT) {
       String reason = MAX_CALLER_COUNT + " callers already wait for a snapshot";
       term.context.sendToClient(
           client, new ServerMessage.ReadRefused(term.shard, request.readId(), reason));
     } else {
-      callersByHolder.put(request.holderId(), new Caller(client, request));
+      callers.add(new Caller(client, request));
       startCutIfDue();
     }
   }
 
   public void closeSnapshot(ClientEndpoint client, ClientMessage.CloseSnapshot request) {
-    callersByHolder.remove(request.holderId());
+    callers.removeIf(caller -> caller.request().holderId() == request.holderId());
     participant.releaseHolder(request.holderId());
     term.context.sendToClient(
         client,
@@ -112,7 +119,7 @@ public final class CutDriver {
     if (cut != null && term.context.nanoTime() - cut.phaseStartNanos > cut.phaseTimeoutNanos) {
       abortCut(cut);
     }
-    callersByHolder.values().removeIf(CutDriver::hasStoppedWaiting);
+    callers.removeIf(CutDriver::hasStoppedWaiting);
     startCutIfDue();
   }
 
@@ -131,7 +138,7 @@ public final class CutDriver {
   }
 
   private void startCutIfDue() {
-    if (cut != null || callersByHolder.isEmpty() || term.context.nanoTime() - nextStartNanos < 0) {
+    if (cut != null || callers.isEmpty() || term.context.nanoTime() - nextStartNanos < 0) {
       return;
     }
     int unreachableShard =
@@ -140,13 +147,9 @@ public final class CutDriver {
             .findFirst()
             .orElse(-1);
     if (unreachableShard >= 0) {
-      for (Caller caller : List.copyOf(callersByHolder.values())) {
-        if (caller.request().failsFast()) {
-          answerCaller(
-              caller.request().holderId(),
-              readId -> new ServerMessage.ReadBlocked(SHARD, readId, unreachableShard));
-        }
-      }
+      answerCallers(
+          ClientMessage.OpenSnapshot::failsFast,
+          readId -> new ServerMessage.ReadBlocked(SHARD, readId, unreachableShard));
       return;
     }
     cut = new RunningCut(term.takeAttemptId());
@@ -219,7 +222,7 @@ public final class CutDriver {
   private void captureIfPaused(RunningCut current) {
     if (!current.awaitedShards.isEmpty()) {
       return;
-    } else if (callersByHolder.isEmpty()
+    } else if (callers.isEmpty()
         || !(participant.describeOutboxes(current.id) instanceof CutMessage.Paused ownPause)) {
       abortCut(current);
     } else {
@@ -233,9 +236,10 @@ public final class CutDriver {
     minPauseTimeoutNanos = MIN_PAUSE_TIMEOUT_NANOS;
     startPhase(current, Phase.CAPTURING, term.timeouts.getElectionNanos());
     current.holders =
-        callersByHolder.values().stream()
+        callers.stream()
             .map(Caller::request)
             .map(request -> new CutCommand.Holder(request.holderId(), request.ttlMillis()))
+            .distinct()
             .toList();
     Map<Integer, List<LinkPosition>> sentCountsByTarget = new HashMap<>();
     current.pausesByShard.forEach(
@@ -261,15 +265,13 @@ public final class CutDriver {
 
   private void finishCut(RunningCut current) {
     cut = null;
-    if (current.holders.stream().noneMatch(holder -> callersByHolder.containsKey(holder.id()))) {
+    Set<Long> holderIds =
+        current.holders.stream().map(CutCommand.Holder::id).collect(Collectors.toSet());
+    CommitReceipt receipt = term.context.createReceipt(term.getStateIndex());
+    if (!answerCallers(
+        request -> holderIds.contains(request.holderId()),
+        readId -> new ServerMessage.SnapshotOpened(SHARD, readId, receipt, current.id))) {
       sendToAll(new CutMessage.Drop(current.id));
-    }
-    for (CutCommand.Holder holder : current.holders) {
-      answerCaller(
-          holder.id(),
-          readId ->
-              new ServerMessage.SnapshotOpened(
-                  SHARD, readId, term.context.createReceipt(term.getStateIndex()), current.id));
     }
   }
 
@@ -277,9 +279,8 @@ public final class CutDriver {
     abortCut(current);
     if (excess != null) {
       nextStartNanos = term.context.nanoTime() + MIN_INTERVAL_NANOS;
-      for (long holderId : List.copyOf(callersByHolder.keySet())) {
-        answerCaller(holderId, readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
-      }
+      answerCallers(
+          request -> true, readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
     }
   }
 
@@ -305,11 +306,16 @@ public final class CutDriver {
     nextStartNanos = nowNanos + Math.max(delayNanos, nextStartNanos - nowNanos);
   }
 
-  private void answerCaller(long holderId, LongFunction<ServerMessage> replyByReadId) {
-    Caller caller = callersByHolder.remove(holderId);
-    if (caller != null) {
+  /** Returns whether the request of any caller satisfies {@code condition}. */
+  private boolean answerCallers(
+      Predicate<ClientMessage.OpenSnapshot> condition, LongFunction<ServerMessage> replyByReadId) {
+    List<Caller> answered =
+        callers.stream().filter(caller -> condition.test(caller.request())).toList();
+    for (Caller caller : answered) {
+      callers.remove(caller);
       term.context.sendToClient(caller.client(), replyByReadId.apply(caller.request().readId()));
     }
+    return !answered.isEmpty();
   }
 
   private void sendToAll(CutMessage message) {

@@ -42,7 +42,7 @@ public final class CutParticipant implements CutTable.Listener {
   private final TimerQueue.Timer reservationTimer;
 
   /** By holder id. A new leader starts each TTL again; the client enforces the exact one. */
-  private Map<Long, Long> deadlinesByHolder = Map.of();
+  private Map<Long, Long> deadlinesByHolder = new HashMap<>();
 
   private Consumer<CutMessage.Answer> localDriver = answer -> {};
   private CutMessage.@Nullable Paused pause;
@@ -163,6 +163,8 @@ public final class CutParticipant implements CutTable.Listener {
 
   void captureCut(CutCommand.Capture capture) {
     reservedBytes = 0;
+    // A failed cut may have started the TTL.
+    capture.holders().forEach(holder -> deadlinesByHolder.remove(holder.id()));
     appendCommand(capture);
   }
 
@@ -189,7 +191,7 @@ public final class CutParticipant implements CutTable.Listener {
 
   void handleTick() {
     if (cutTable.getCuts().isEmpty()) {
-      deadlinesByHolder = Map.of();
+      deadlinesByHolder.clear();
       return;
     }
     long nowNanos = term.context.nanoTime();
