@@ -12,6 +12,7 @@ import lockstep.protocol.ClientMessage;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.PoolHint;
 import lockstep.protocol.Result;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ServerMessage;
@@ -177,6 +178,19 @@ class KeyMoveTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(fixture.readValue(key)).isEqualTo(expected.toString());
     assertThat(fixture.countCommands(LinkCommand.Return.class)).isGreaterThan(3);
+  }
+
+  @Test
+  void orderedCallTellsItsClientOfAMove() {
+    sendOrderedCall(homeClient, key, "b");
+    fixture.settle();
+    assertThat(homeClient.findMessages(ServerMessage.PoolHints.class)).isEmpty();
+    moveKey(POOL);
+    sendOrderedCall(homeClient, key, "c");
+    sendOrderedCall(homeClient, key, "d");
+    fixture.settle();
+    assertThat(homeClient.findMessages(ServerMessage.PoolHints.class))
+        .containsExactly(new ServerMessage.PoolHints(List.of(new PoolHint(key, false, POOL))));
   }
 
   @Test

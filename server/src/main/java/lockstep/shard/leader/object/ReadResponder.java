@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
-import lockstep.protocol.PoolHint;
 import lockstep.protocol.Result;
 import lockstep.protocol.ScanCursor;
 import lockstep.protocol.ScanPage;
@@ -138,7 +137,7 @@ public final class ReadResponder {
       startScan(client, scan);
     } else if (read instanceof ClientMessage.Read single) {
       if (refresher.isAway(single.name())) {
-        sendPoolHint(client, single.name());
+        term.sendPoolHint(client, single.name());
         long number = refresher.getNextRefreshNumber();
         awaitRefresh(client, read, single.name(), number, () -> answerAfterGrants(client, single));
       } else {
@@ -162,14 +161,6 @@ public final class ReadResponder {
         term.context.sendToClient(
             client, new ServerMessage.SnapshotKeyMoved(term.shard, read.readId(), pool));
       }
-    }
-  }
-
-  private void sendPoolHint(ClientEndpoint client, ObjectName name) {
-    int owner = term.findOwner(name);
-    if (owner != term.shard) {
-      term.context.sendToClientImmediately(
-          client, new ServerMessage.PoolHints(List.of(new PoolHint(name, false, owner))));
     }
   }
 

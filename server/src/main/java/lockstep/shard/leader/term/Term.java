@@ -8,9 +8,12 @@ import java.util.stream.IntStream;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.PoolHint;
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
+import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardMap;
+import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ReceiptStatus;
 import lockstep.shard.leader.access.AccessGuard;
@@ -113,6 +116,15 @@ public final class Term {
 
   public boolean ownsKey(ObjectName key) {
     return findRecordedOwner(key) == shard;
+  }
+
+  /** Tells {@code client} the owner of object {@code key}, unless that is this shard. */
+  public void sendPoolHint(ClientEndpoint client, ObjectName key) {
+    int owner = findOwner(key);
+    if (owner != shard) {
+      context.sendToClientImmediately(
+          client, new ServerMessage.PoolHints(List.of(new PoolHint(key, false, owner))));
+    }
   }
 
   /**

@@ -148,6 +148,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     dispatchTransaction(transaction);
     if (transaction.state instanceof Forwarded forwarded) {
       hints.sendHints(requireNonNull(session.client), operation, forwarded.coordinator());
+    } else if (operation.isOrdered() && transaction.predecessor == null && session.client != null) {
+      term.sendPoolHint(session.client, operation.keys().get(0));
     }
   }
 
