@@ -7,6 +7,7 @@
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
             [lockstep.async.handler-results :as handler-results]
+            [lockstep.async.inspection :as inspection]
             [lockstep.async.topics :as topics]
             [lockstep.async.waiting]
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
@@ -81,6 +82,25 @@
   {:arglists '([client name xform? ex-handler? & {:keys [ttl-ms]}])}
   [client name & arguments]
   (open-channel client name (cons 'promise arguments)))
+
+(defn get-chan
+  "Returns a handle to the channel called name, with no I/O. Unlike chan, it creates nothing. While
+  the channel is absent it behaves as a closed one. Not available inside ls/dosync, where chan
+  creates nothing either."
+  ^RemoteChannel [^LockstepClient client ^String name]
+  (check-client-and-name client name)
+  (.getChannel (.getChannels client) name))
+
+(defn set-buffer!
+  "Changes the size of the buffer of channel to the positive size, for all clients, and drops no
+  value. Waiting puts enter in their order as far as there is room. An unbuffered channel gets a
+  fixed buffer. Throws IllegalArgumentException for a promise channel or a subscription, and for a
+  dropping or sliding buffer that has more than size values. Not available inside ls/dosync.
+  Returns nil."
+  [^RemoteChannel channel size]
+  (check-remote-channel channel)
+  (check-argument (and (pos-int? size) (<= size Integer/MAX_VALUE)) "a size from 1 to 2,147,483,647" size)
+  (.setBufferSize channel (int size)))
 
 (defn take-batch!
   "Blocks until channel has a value, as <!! does, and returns a vector of it and the values that are
@@ -190,6 +210,23 @@
   [^RemoteChannel channel]
   (check-remote-channel channel)
   (.readStatistics channel (reify Function (apply [_ statistics] (convert-statistics statistics)))))
+
+(defn peek-values
+  "Returns a vector of the oldest values of channel or a subscription, and changes nothing. Not
+  available inside ls/dosync. Each is a map of:
+    :value     a copy, which ack! does not accept. If this process cannot decode it, the map has
+               the exception as :error, in place of :value and :key
+    :key       the ordering key, or nil
+    :age-ms    the time since the value joined the queue, or was put with a delay
+    :attempts  its deliveries so far, including a present one
+    :holder    the :name of the client that holds it, or else that client's address, or nil
+
+  Options:
+    :state  :held, :buffered (the default) or :delayed, as in get-stats
+    :limit  from 1 to 1,000 (default 20). Large values end the listing after 1 MiB per partition"
+  [channel & {:as options}]
+  (check-remote-channel channel)
+  (inspection/peek-values channel options))
 
 (defn delete!
   "Removes channel with all its values. It then behaves as a closed channel until it is created again."

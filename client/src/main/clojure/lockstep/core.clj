@@ -52,9 +52,12 @@
                  cluster (default 30000)
     :tls         the path of a client credential from `lockstep certificates`, for mutual TLS
     :fail-fast   which operations do not wait for a shard without a majority: those of `consume`
-                 handlers (:handlers, the default), :always or :never"
-  ^LockstepClient [servers & {:keys [timeout-ms tls fail-fast] :as options}]
-  (check-option-keys options [:timeout-ms :tls :fail-fast])
+                 handlers (:handlers, the default), :always or :never
+    :name        what `lockstep.async/peek-values` and `lockstep inspect` show as the holder of
+                 this client's values, of 1 to 128 characters"
+  ^LockstepClient [servers & {:keys [timeout-ms tls fail-fast name] :as options}]
+  (check-option-keys options [:timeout-ms :tls :fail-fast :name])
+  (check-argument (or (nil? name) (string? name)) "a string for :name" name)
   (check-argument (or (nil? fail-fast) (fail-fast-modes fail-fast))
                   ":handlers, :always or :never for :fail-fast" fail-fast)
   (check-argument (or (string? servers) (instance? java.util.Collection servers))
@@ -67,6 +70,7 @@
    (cond-> ClientOptions/DEFAULTS
      timeout-ms (.withTimeout (Duration/ofMillis timeout-ms))
      fail-fast (.withFailFast (fail-fast-modes fail-fast))
+     name (.withName name)
      tls (.withTls (convert-path tls)))))
 
 (defn- check-handle [handle]

@@ -1,5 +1,6 @@
 package lockstep.client;
 
+import java.util.Objects;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
@@ -98,7 +99,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
                 loop, network, servers, new SecureRandom(), ClientRuntime.PROCESS_BUDGET),
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
-    consumers = new Consumers(runtime);
+    runtime.getCore().setClientName(Objects.requireNonNullElse(options.name(), ""));
+consumers = new Consumers(runtime);
     channels =
         new Channels(
             runtime, this, Calls.ENCODER, consumers, shouldFailFast(/* isRedelivered= */ true));

@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * that, because it keeps classes, metadata and iteration order.
  */
 final class OrderingKeyEncoder {
-  private static final int SCALAR_TAG = 0;
-  private static final int LIST_TAG = 1;
-  private static final int SET_TAG = 2;
-  private static final int MAP_TAG = 3;
-  private static final int END_TAG = 4;
-  private static final int HANDLE_TAG = 5;
+  static final int SCALAR_TAG = 0;
+  static final int LIST_TAG = 1;
+  static final int SET_TAG = 2;
+  static final int MAP_TAG = 3;
+  static final int END_TAG = 4;
+  static final int HANDLE_TAG = 5;
 
   private final Function<@Nullable Object, byte[]> scalarEncoder;
   private int byteCount;

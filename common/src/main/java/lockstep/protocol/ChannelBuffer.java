@@ -21,8 +21,8 @@ public record ChannelBuffer(Kind kind, int size) {
   /** Returns the error message for {@code use}, which the unbuffered {@code channel} refuses. */
   public static String describeUnbufferedRefusal(ObjectName channel, String use) {
     return ("%s needs a buffer, and channel %s has none, which is the default of lsa/chan. Use a"
-            + " plain put such as >!!, or drain and delete the channel, and create it with a"
-            + " buffer, as in (lsa/chan client name 100)")
+            + " plain put such as >!!, or create the channel with a buffer, as in (lsa/chan client name 100);"
+            + " lsa/set-buffer! adds one to an existing channel")
         .formatted(use, channel);
   }
 

@@ -61,6 +61,7 @@ public sealed interface ClientMessage {
    * @param sessionId 0 to open a session. A client sends no request until it knows the id, so that
    *     a request is never sent on two sessions.
    * @param receipt the latest one that this client has from the shard
+   * @param clientName what a new session shows as the holder of its deliveries, or empty
    */
   @Tag(1)
   record Attach(
@@ -70,8 +71,15 @@ public sealed interface ClientMessage {
       long sessionId,
       CommitReceipt receipt,
       long lastDeliveryNumber,
-      List<WatchPosition> watches)
-      implements ShardMessage {}
+      List<WatchPosition> watches, String clientName) implements ShardMessage {
+    public Attach {
+      Limits.requireClientName(clientName);
+    }
+
+    public Attach(int shard, long attachId, SessionNonce nonce, long sessionId, CommitReceipt receipt, long lastDeliveryNumber, List<WatchPosition> watches) {
+      this(shard, attachId, nonce, sessionId, receipt, lastDeliveryNumber, watches, "");
+    }
+  }
 
   /**
    * Asks for {@code operation}; answered with {@link ServerMessage.Reply}. Sequence numbers start

@@ -8,6 +8,9 @@ public final class Limits {
   public static final int MAX_SHARD_COUNT = 1024;
   public static final int MAX_NAME_BYTES = 512;
 
+  /** Characters in the name that a client gives itself. */
+  public static final int MAX_CLIENT_NAME_LENGTH = 128;
+
   /** Largest encoded value of an atom, a ref, a channel element or a result. */
   public static final int MAX_VALUE_BYTES = 4 << 20;
 
@@ -62,6 +65,14 @@ public final class Limits {
   public static final long MAX_SNAPSHOT_TTL_MILLIS = 3_600_000;
 
   private Limits() {}
+
+  /** Throws {@link IllegalArgumentException} if {@code name} is too long for a client. */
+  public static void requireClientName(String name) {
+    if (name.length() > MAX_CLIENT_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "the name of a client has at most %d characters, not %d".formatted(MAX_CLIENT_NAME_LENGTH, name.length()));
+    }
+  }
 
   /** Throws if two limits contradict each other. A server calls it at its start. */
   public static void checkRelations() {

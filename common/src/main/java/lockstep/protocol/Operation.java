@@ -30,6 +30,11 @@ public sealed interface Operation {
     return false;
   }
 
+  /** Returns whether this only reports the values of a channel. It follows earlier operations. */
+  default boolean isChannelRead() {
+    return this instanceof GetStatistics || this instanceof PeekValues;
+  }
+
   /** Returns whether this adds values to a channel, and waits if the channel has no room. */
   default boolean isPut() {
     return this instanceof Put
@@ -407,6 +412,28 @@ public sealed interface Operation {
    */
   @Tag(220)
   record ReduceNotices(ObjectName channel, int count) implements ChannelOperation {}
+
+  /**
+   * Makes {@code size} the size of the buffer, and drops no value. An unbuffered channel gets a fixed buffer. Result:
+   * {@link Result.Done}, or {@code FUNCTION_REJECTED} for a promise channel, and for a dropping or
+   * sliding buffer that has more values than that.
+   */
+  @Tag(241)
+  record SetBuffer(ObjectName channel, int size) implements ChannelOperation {
+    public SetBuffer {
+      if (size < 1) {
+        throw new IllegalArgumentException("the size of a buffer must be positive, not " + size);
+      }
+    }
+  }
+
+  /** Changes nothing. Result: {@link Result.Peeked}, with up to {@code limit} values. */
+  @Tag(240)
+  record PeekValues(ObjectName channel, ValueState state, int limit) implements ChannelOperation {
+    public PeekValues {
+      ValueListing.requireValidLimit(limit);
+    }
+  }
 
   /** Changes nothing. Result: {@link Result.Statistics}. */
   @Tag(27)

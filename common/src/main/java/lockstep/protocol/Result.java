@@ -19,7 +19,9 @@ public sealed interface Result {
       return taken.delivery().value().length;
     } else if (this instanceof Watching watching) {
       return watching.value().length;
-    } else if (this instanceof Failed failed) {
+    } else if (this instanceof Peeked peeked) {
+ return peeked.listing().countBytes();
+} else if (this instanceof Failed failed) {
       byte[] exception = failed.exception();
       return failed.message().length() + (exception == null ? 0 : exception.length);
     } else if (this instanceof RejectedAfterRun rejected) {
@@ -135,6 +137,10 @@ public sealed interface Result {
   @Tag(26)
   record Statistics(ChannelStatistics statistics) implements Result {}
 
+  /** Answers {@link Operation.PeekValues}. */
+  @Tag(240)
+  record Peeked(ValueListing listing) implements Result {}
+
   /** The watch starts after {@code version}, at which the object had the encoded {@code value}. */
   @Tag(8)
   record Watching(long version, byte[] value) implements Result {}
@@ -143,7 +149,7 @@ public sealed interface Result {
   @Tag(210)
   record TopicOpened(TopicSettings settings) implements Result {}
 
-  /** Answers {@link Operation.GetStatistics} for a feed that has missed values of its partition. */
+  /** Answers {@link Operation#isChannelRead a read} of a feed that has missed values of its partition. */
   @Tag(211)
   record Lagged(long missedCount) implements Result {}
 }

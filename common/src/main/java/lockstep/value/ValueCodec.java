@@ -1,5 +1,7 @@
 package lockstep.value;
 
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.ObjectKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -206,6 +208,20 @@ public final class ValueCodec {
     return ValueReader.decodeWithRetry(
         () -> new ValueReader(bytes, handleResolver, codeResolver),
         reader -> new CodedValue(reader.readLastValue(), bytes, reader.isPlain, List.of()));
+  }
+
+  /** A decoded value, and the length of its encoding. */
+  public record LeadingValue(@Nullable Object value, int byteCount) {}
+
+  /** As {@link #decode}, for a value that other bytes may follow. */
+  public LeadingValue decodeLeadingValue(byte[] bytes) {
+    ValueReader reader = new ValueReader(bytes, handleResolver, codeResolver);
+    return new LeadingValue(reader.readValue(), reader.input.getOffset());
+  }
+
+  /** Returns the handle that a decoded value would have. */
+  public Handle resolveHandle(ObjectKind kind, ObjectName name) {
+    return handleResolver.resolveHandle(kind, name);
   }
 
   /** Decodes the result of {@link #encode}, or throws {@link MalformedDataException}. */

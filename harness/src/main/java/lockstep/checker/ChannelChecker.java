@@ -92,7 +92,8 @@ final class ChannelChecker {
         throw new ViolationException("redelivery", "the client had no fault before " + revoked);
       }
     }
-    return valuesByChannel.values();
+    InspectionChecker.checkHistory(history, values, faults);
+return valuesByChannel.values();
   }
 
   private void checkDeliveries(ValueHistory value) {

@@ -1,5 +1,7 @@
 package lockstep.checker;
 
+import org.jspecify.annotations.Nullable;
+import lockstep.protocol.ValueState;
 import java.util.List;
 import lockstep.wire.Tag;
 
@@ -116,6 +118,26 @@ public sealed interface HistoryEvent {
   /** A complete scan of the objects of {@link TtlRequested} found {@code keys}. */
   @Tag(72)
   record Scanned(long startTime, long endTime, List<Long> keys) implements HistoryEvent {}
+
+  /** A listing of at most {@code limit} values in {@code state} had {@code values}. */
+  @Tag(240)
+  record Listed(int channel, long requestTime, long time, ValueState state, int limit, List<ListedValue> values) implements HistoryEvent {}
+
+  /** Recorded before a request that sets the size of a buffer. */
+  @Tag(241)
+  record ResizeRequested(int channel, long time, int size) implements HistoryEvent {}
+
+  /** The request of {@code requestTime} set the size of a buffer or, unless {@code isChange}, read it. */
+  @Tag(242)
+  record SizeConfirmed(int channel, long requestTime, long time, int size, boolean isChange) implements HistoryEvent {}
+
+  /** An entry of a listing. {@code holder} is the name of a client. */
+  record ListedValue(long value, @Nullable String holder) {
+    /** Returns the name that a client of a history with listings must have. */
+    public static String getClientName(int clientId) {
+      return "client " + clientId;
+    }
+  }
 
   /** A value of {@code key}. Number 0, with writer 0, is the initial value. */
   record Version(long key, long number, long writerId) {}

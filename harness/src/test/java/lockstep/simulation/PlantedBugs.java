@@ -455,6 +455,21 @@ final class PlantedBugs {
             "backup.resolver().resolveState(state);",
             ""),
         new PlantedBug(
+            "a listing passes the acknowledgement of a transaction that has returned",
+            "shard.leader.channel.ChannelOperations",
+            "isPoll || operation.isChannelRead()",
+            "isPoll || operation instanceof Operation.GetStatistics"),
+        new PlantedBug(
+            "the name of a client is not logged",
+            "shard.leader.session.SessionGateway",
+            "term.appendCommand(new Command.SetClientName(session.getId(), attach.clientName()));",
+            "session.session.setClientName(attach.clientName());"),
+        new PlantedBug(
+            "a buffer cannot shrink",
+            "shard.channel.ChannelRequests",
+            "queue.buffer.kind(), size);",
+            "queue.buffer.kind(), Math.max(size, queue.buffer.size()));"),
+        new PlantedBug(
             "a change of the shard count loses the values that workers held",
             "shard.channel.ChannelImporter",
             "for (BufferedValue value : queue.returnedValues) {",

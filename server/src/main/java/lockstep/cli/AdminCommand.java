@@ -55,6 +55,7 @@ abstract class AdminCommand implements Callable<Integer> {
             .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
             .serializeNulls()
             .create();
-    return gson.toJson(report);
+    // Gson leaves some characters that a terminal acts on. JSON has the same escape sequences.
+ return TerminalText.escapeControls(gson.toJson(report));
   }
 }

@@ -1,5 +1,6 @@
 package lockstep.cli;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.cli.TerminalText.escapeControls;
 
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       InspectCommand.ListObjects.class,
       InspectCommand.PrintValue.class,
-      InspectCommand.ShowChannel.class,
+      InspectChannelCommand.class,
       InspectCommand.ListBacklogs.class,
       InspectTopicsCommand.class,
       InspectCommand.ListBusiest.class,
@@ -99,7 +100,10 @@ final class InspectCommand {
   }
 
   @Command(name = "value", description = "Print the value of an atom or a ref.")
-  static final class PrintValue extends AdminCommand {
+  static final class PrintValue extends Subject {
+    /** {@code value} and {@code metadata} are as Clojure prints them. */
+    private record Description(String name, String kind, long byteCount, boolean hasValidator, @Nullable String metadata, String value) {}
+
     @Parameters(paramLabel = "NAME", description = "Name of an atom or a ref.")
     String name = "";
 
@@ -112,51 +116,13 @@ final class InspectCommand {
                 + escapeControls(name)
                 + "; `lockstep inspect list` lists the names");
       }
-      output.println(escapeControls(ValuePrinter.formatValue(object.value())));
-    }
-  }
-
-  @Command(
-      name = "channel",
-      description = "Show a channel's backlog and the sessions that take from it.")
-  static final class ShowChannel extends Subject {
-    @Parameters(paramLabel = "NAME", description = "Name of a channel.")
-    String name = "";
-
-    @Override
-    void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
-      ChannelSummary channel = new ShardAdmin(admin).describeName(name).channel();
-      if (channel == null) {
-        throw new IOException(
-            "there is no channel "
-                + escapeControls(name)
-                + "; `lockstep inspect list` lists the names");
-      } else if (isJson) {
-        output.println(formatJson(channel));
-        return;
-      }
-      output.printf(
-          "%s, %s buffer of %d: %d buffered, %d delayed, %d unacknowledged, %d puts waiting, %d bytes%n%n",
-          channel.isClosed() ? "closed" : "open",
-          channel.buffer().kind().name().toLowerCase(Locale.ROOT),
-          channel.buffer().size(),
-          channel.bufferedCount(),
-          channel.delayedCount(),
-          channel.heldCount(),
-          channel.parkedWriteCount(),
-          channel.byteCount());
-      String format = "%-10s %-20s %8s %8s%n";
-      output.printf(format, "SESSION", "HOST", "HOLDS", "DEMAND");
-      channel
-          .holders()
-          .forEach(
-              holder ->
-                  output.printf(
-                      format,
-                      holder.sessionId(),
-                      Objects.toString(holder.host(), "-"),
-                      holder.heldCount(),
-                      holder.demand()));
+      String value = ValuePrinter.formatValue(object.value());
+      byte[] metadata = object.metadata();
+      output.println(
+          isJson
+              ? formatJson(new Description(name, object.kind().name().toLowerCase(Locale.ROOT), object.value().length,
+                  object.validator() != null, metadata == null ? null : ValuePrinter.formatValue(metadata), value))
+              : escapeControls(value));
     }
   }
 

@@ -1,5 +1,8 @@
 package lockstep.cli;
 
+import lockstep.handle.OrderingKeyDecoder;
+import lockstep.protocol.Envelope;
+import java.util.function.Supplier;
 import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
@@ -32,8 +35,30 @@ final class ValuePrinter implements HandleResolver, CodeResolver {
   private ValuePrinter() {}
 
   static String formatValue(byte[] encoded) {
+    return RT.printString(createCodec().decode(encoded));
+  }
+
+  private static ValueCodec createCodec() {
     ValuePrinter resolver = new ValuePrinter();
-    return RT.printString(new ValueCodec(resolver, resolver).decode(encoded));
+    return new ValueCodec(resolver, resolver);
+  }
+
+  /** Prints a value that may have an envelope, or why that is impossible. */
+  static String formatChannelValue(byte[] encoded) {
+    return formatOrDescribeFailure(() -> createCodec().decode(Envelope.unwrapValue(encoded)));
+  }
+
+  static String formatOrderingKey(byte[] encoded) {
+    return formatOrDescribeFailure(() -> OrderingKeyDecoder.decodeKey(encoded, createCodec()));
+  }
+
+  /** One value that no program can decode must not hide the others of a listing. */
+  private static String formatOrDescribeFailure(Supplier<@Nullable Object> decoder) {
+    try {
+      return RT.printString(decoder.get());
+    } catch (RuntimeException failure) {
+      return "#lockstep/undecodable " + RT.printString(String.valueOf(failure.getMessage()));
+    }
   }
 
   @Override

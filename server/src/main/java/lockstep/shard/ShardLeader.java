@@ -1,5 +1,8 @@
 package lockstep.shard;
 
+import java.util.function.Consumer;
+import lockstep.protocol.Result;
+import lockstep.protocol.Operation;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
@@ -52,6 +55,9 @@ public interface ShardLeader {
 
   /** Captures the answer to {@code query}. Any thread may then compute it, which can take long. */
   Supplier<ShardReport> inspect(ShardQuery query);
+
+  /** Calls {@code onResult} now, or in a later input unless the term ends. It appends nothing. */
+  void peekValues(Operation.PeekValues peek, Consumer<Result> onResult);
 
   /** Returns the size of the open entry, 0 if it has no command. */
   int getEntryBytes();

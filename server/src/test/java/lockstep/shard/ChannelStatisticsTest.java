@@ -1,5 +1,7 @@
 package lockstep.shard;
 
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -34,6 +36,25 @@ class ChannelStatisticsTest {
     client.demand(channel, 3);
     client.call(new Operation.DelayedNack(client.deliveries.get(0).id(), 1000));
     assertThat(getStatistics()).isEqualTo(new ChannelStatistics(3, 1, 2, 1, 0));
+  }
+
+  @Test
+  void listingHasTheHolderAndTheAgeAfterAFailoverThatTheHolderMisses() {
+    client.put(channel, "hung");
+    client.demand(channel, 1);
+    fixture.advanceTime(Duration.ofSeconds(65));
+    Operation peek = new Operation.PeekValues(channel, ValueState.HELD, 20);
+    ValueListing.Entry before = ((Result.Peeked) client.call(peek)).listing().entries().get(0);
+    assertThat(before.holder()).startsWith("client ");
+    assertThat(before.ageMillis()).isEqualTo(65_000);
+
+    fixture.checkReplicas();
+    client.connection.freeze();
+    fixture.failOver(0);
+
+    ValueListing.Entry after = ((Result.Peeked) fixture.connect(0).call(peek)).listing().entries().get(0);
+    assertThat(after.holder()).isEqualTo(before.holder());
+    assertThat(after.ageMillis()).isBetween(55_000L, 65_000L);
   }
 
   @Test

@@ -188,8 +188,7 @@ final class TestClient {
             nonce,
             sessionId,
             CommitReceipt.NONE,
-            lastDeliveryNumber,
-            listWatchPositions()));
+            lastDeliveryNumber, listWatchPositions(), "client " + nonce.low()));
   }
 
   void confirmEvents() {

@@ -51,6 +51,11 @@ public final class Channels {
         this, name, new ChannelWriter(this, name, null), RemoteChannel.TakeMode.VALUES);
   }
 
+  /** As {@link #getChannel(ObjectName)}. It creates nothing. */
+  public <T> RemoteChannel<T> getChannel(String name) {
+    return getChannel(ObjectName.of(name));
+  }
+
   /**
    * Creates the channel unless it exists. A null {@code buffer} accepts that of an existing
    * channel, and creates an unbuffered one.

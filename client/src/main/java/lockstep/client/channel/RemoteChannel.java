@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.protocol.ValueState;
 import clojure.lang.IFn;
 import java.time.Duration;
 import java.util.List;
@@ -224,6 +225,43 @@ public final class RemoteChannel<T> implements ChannelHandle {
           }
           return converter.apply(((Result.Statistics) result).statistics());
         });
+  }
+
+  /**
+   * Returns the oldest values in {@code state}, and changes nothing. A listing of large values ends
+   * after 1 MiB per channel or partition. Throws {@code NOT_FOUND} if the channel does not exist.
+   *
+   * @param limit from 1 to 1,000
+   */
+  public List<PeekedValue<T>> peekValues(ValueState state, int limit) {
+    return peekValues(state, limit, values -> values);
+  }
+
+  /** As {@link #peekValues(ValueState, int)}, with a {@code converter} as in {@link #readStatistics}. */
+  public <R> R peekValues(ValueState state, int limit, Function<List<PeekedValue<T>>, R> converter) {
+    return execute(
+        new Operation.PeekValues(name, Objects.requireNonNull(state, "state"), limit),
+        "listing the values of ",
+        result -> {
+          if (result instanceof Result.Lagged lagged) {
+            throw new LaggedException("listing the values of " + this, lagged.missedCount());
+          }
+          return converter.apply(
+              ((Result.Peeked) result).listing().entries().stream()
+                  .map(entry -> new PeekedValue<T>(entry, channels.runtime))
+                  .toList());
+        });
+  }
+
+  /**
+   * Changes the size of the buffer, for all clients, and drops no value. Waiting puts enter in
+   * their order as far as there is room. An unbuffered channel gets a fixed buffer.
+   *
+   * @throws IllegalArgumentException unless {@code size} is positive, for a promise channel or a subscription, and for a
+   *     dropping or sliding buffer that has more than {@code size} values
+   */
+  public void setBufferSize(int size) {
+    execute(new Operation.SetBuffer(name, size), "setting the buffer of ", Delivery::ignoreResult);
   }
 
   /**

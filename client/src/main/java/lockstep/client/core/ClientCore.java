@@ -103,6 +103,11 @@ public final class ClientCore {
     return connected;
   }
 
+  /** Sets the name of the client's sessions. It must precede {@link #connect}. */
+  public void setClientName(String name) {
+    commands.clientName = name;
+  }
+
   /** Returns the number of shards, or 0 before the first connection. */
   public int getShardCount() {
     return router.pool.getShardCount();

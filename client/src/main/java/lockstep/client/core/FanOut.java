@@ -1,5 +1,6 @@
 package lockstep.client.core;
 
+import lockstep.protocol.ValueListing;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,11 +21,13 @@ final class FanOut implements Cancellable {
   private final List<Cancellable> requests = new ArrayList<>();
   private final ResultHandler handler;
   private final boolean isRead;
+ private final Operation.@Nullable PeekValues peek;
 
   // Guarded by this object's monitor, because a closed client answers on the calling thread.
   private int pendingCount;
   private ChannelStatistics statistics = new ChannelStatistics(0, 0, 0, 0, 0);
-  private long missedCount;
+  private ValueListing listing = ValueListing.EMPTY;
+private long missedCount;
   private @Nullable Result refusal;
   private @Nullable RequestFailure failure;
   private boolean mayHaveEffect;
@@ -35,18 +38,24 @@ final class FanOut implements Cancellable {
       long timeoutNanos,
       ResultHandler handler) {
     this.handler = handler;
-    isRead = operation instanceof Operation.GetStatistics;
+    isRead = operation.isChannelRead();
+ peek = operation instanceof Operation.PeekValues values ? values : null;
     TopicName name = requireNonNull(TopicName.parse(operation.channel()));
     List<ObjectName> parts =
         name.kind() == TopicName.Kind.TOPIC ? name.listPartitions() : name.listFeeds();
     pendingCount = parts.size();
     for (ObjectName part : parts) {
-      Operation request =
-          operation instanceof Operation.UseTopic use
-              ? new Operation.UseTopic(part, use.request())
-              : new Operation.GetStatistics(part);
-      requests.add(core.submit(request, null, timeoutNanos, new PartHandler()));
+      requests.add(core.submit(createPart(operation, part), null, timeoutNanos, new PartHandler()));
     }
+  }
+
+  private static Operation createPart(Operation operation, ObjectName part) {
+    if (operation instanceof Operation.UseTopic use) {
+      return new Operation.UseTopic(part, use.request());
+    }
+    return operation instanceof Operation.PeekValues values
+        ? new Operation.PeekValues(part, values.state(), values.limit())
+        : new Operation.GetStatistics(part);
   }
 
   static boolean isNeeded(Operation operation) {
@@ -54,8 +63,7 @@ final class FanOut implements Cancellable {
       TopicName.Kind kind = TopicName.findKind(use.channel());
       return kind == TopicName.Kind.TOPIC || kind == TopicName.Kind.SUBSCRIPTION;
     }
-    return operation instanceof Operation.GetStatistics read
-        && TopicName.isSubscription(read.channel());
+    return operation.isChannelRead() && TopicName.isSubscription(((Operation.ChannelOperation) operation).channel());
   }
 
   @Override
@@ -80,7 +88,9 @@ final class FanOut implements Cancellable {
   private synchronized void addResult(Result result) {
     if (result instanceof Result.Statistics part) {
       statistics = statistics.addStatistics(part.statistics());
-    } else if (result instanceof Result.Lagged lagged) {
+    } else if (result instanceof Result.Peeked part) {
+ listing = listing.mergeListing(part.listing(), requireNonNull(peek).limit());
+} else if (result instanceof Result.Lagged lagged) {
       missedCount += lagged.missedCount();
     } else if (result instanceof Result.Failed) {
       refusal = result;
@@ -107,7 +117,9 @@ final class FanOut implements Cancellable {
     } else if (failure != null) {
       handler.handleFailure(
           mayHaveEffect ? createPartialFailure(failure) : removeResolution(failure));
-    } else {
+    } else if (peek != null) {
+ handler.handleResult(new Result.Peeked(listing));
+} else {
       handler.handleResult(isRead ? new Result.Statistics(statistics) : new Result.Done());
     }
   }

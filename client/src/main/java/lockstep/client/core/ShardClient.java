@@ -149,7 +149,7 @@ final class ShardClient implements ClientSession.Transport {
             sessionId,
             attachReceipt,
             getSession().takers.getLastDeliveryNumber(),
-            getSession().watches.listPositions()));
+            getSession().watches.listPositions(), commands.clientName));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package lockstep.client.runtime;
 
+import lockstep.handle.OrderingKeyDecoder;
 import clojure.lang.Util;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -95,6 +96,11 @@ public final class ClientRuntime {
 
   public @Nullable Object decodeValue(byte[] bytes) {
     return codec.decode(bytes);
+  }
+
+  /** Returns null for null, which stands for no key. */
+  public @Nullable Object decodeOrderingKey(byte @Nullable [] bytes) {
+    return bytes == null ? null : OrderingKeyDecoder.decodeKey(bytes, codec);
   }
 
   public <T extends @Nullable Object> PendingResult<T> createPendingResult() {

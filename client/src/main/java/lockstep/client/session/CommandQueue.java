@@ -17,6 +17,10 @@ public final class CommandQueue {
   private static final int MIN_SERIAL_COUNT = 8;
 
   public final ClientMemoryBudget budget;
+
+  /** The name that the client gives its sessions, or empty. */
+  public volatile String clientName = "";
+
   public final ClientScheduler scheduler;
   private final Consumer<ClientCommand> consumer;
   private final AtomicReference<@Nullable ClientCommand> newest = new AtomicReference<>();

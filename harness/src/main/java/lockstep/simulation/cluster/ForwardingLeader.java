@@ -1,5 +1,8 @@
 package lockstep.simulation.cluster;
 
+import java.util.function.Consumer;
+import lockstep.protocol.Result;
+import lockstep.protocol.Operation;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
@@ -73,6 +76,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   }
 
   @Override
+public void peekValues(Operation.PeekValues peek, Consumer<Result> onResult) {
+leader.peekValues(peek, onResult);
+}
+
+@Override
   public int getEntryBytes() {
     return leader.getEntryBytes();
   }

@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import lockstep.protocol.ValueState;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
@@ -410,6 +411,12 @@ final class ChannelActions {
   }
 
   private void handleSettlement(DeliveryId delivery, long value, Result result) {
+    if (value >= 0 && result instanceof Result.Returned && !context.isFinishing && scheduler.drawBoolean(0.1)) {
+      // It races with the decision of the transaction.
+      context.profile.channels.stream()
+          .filter(channel -> channel.name().equals(delivery.channel()))
+          .forEach(channel -> new InspectionActions(context).peekValues(channel, ValueState.HELD));
+    }
     if (value >= 0 && isRevoked(value, result) && !possiblyAcknowledged.contains(delivery)) {
       context.recordRevocation();
     } else if (!isRevoked(value, result)

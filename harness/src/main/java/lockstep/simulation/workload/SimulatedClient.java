@@ -20,6 +20,7 @@ public final class SimulatedClient {
   final ObjectActions objects;
   final ChannelActions channels;
   final LifecycleActions lifecycle;
+final InspectionActions inspection;
   private final TransducerActions transducers;
   private final Scheduler scheduler;
   private final Host host;
@@ -46,6 +47,8 @@ public final class SimulatedClient {
     channels = new ChannelActions(context, expiries);
     transducers = new TransducerActions(context);
     lifecycle = new LifecycleActions(context);
+inspection = new InspectionActions(context);
+core.setClientName(HistoryEvent.ListedValue.getClientName(clientId));
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
 

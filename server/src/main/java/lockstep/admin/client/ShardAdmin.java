@@ -1,5 +1,11 @@
 package lockstep.admin.client;
 
+import lockstep.protocol.ShardMap;
+import lockstep.protocol.Result;
+import lockstep.protocol.Operation;
+import lockstep.protocol.ValueState;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.TopicName;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -93,6 +99,36 @@ public final class ShardAdmin {
               "shard %d keeps it. A key stays if it is stuck, has a TTL or exceeds 64 KiB, or if the receiver is unreachable or has a shortage"
                   .formatted(owner));
         });
+  }
+
+  /** Returns the feeds of a subscription on the partitions of {@code topic}, or none. */
+  public List<ObjectName> listFeeds(String topic, String subscription) throws IOException {
+    Reports reports = inspectAllShards(new ShardQuery.ListTopics());
+    reports.requireComplete();
+    return reports.reports().stream()
+        .flatMap(report -> ((ShardReport.Topics) report).topics().stream())
+        .filter(part -> part.name().equals(topic))
+        .findFirst()
+        .map(part -> TopicName.ofTopic(topic, part.partitionCount()).toSubscription(subscription).listFeeds())
+        .orElse(List.of());
+  }
+
+  /** Returns the oldest values of {@code sources}, which are channels or feeds, or null if none exists. */
+  public @Nullable ValueListing peekValues(List<ObjectName> sources, ValueState state, int limit)
+      throws IOException {
+    ValueListing listing = null;
+    for (ObjectName source : sources) {
+      ShardQuery query = new ShardQuery.ListValues(new Operation.PeekValues(source, state, limit));
+      int shard = new ShardMap(status.shards().size()).getOwner(source);
+      Result result = ((ShardReport.Values) inspectShard(shard, query)).result();
+      if (result instanceof Result.Peeked peeked) {
+        listing = listing == null ? peeked.listing() : listing.mergeListing(peeked.listing(), limit);
+      } else if (result instanceof Result.Lagged) {
+        throw new IOException(
+            "the subscription has missed values, and has none until its next seek; see `lockstep inspect topics`");
+      }
+    }
+    return listing;
   }
 
   public Reports inspectAllShards(ShardQuery query) throws IOException {

@@ -302,7 +302,15 @@ public final class Leadership implements LeaderContext {
    * null if the term ends first.
    */
   public void inspect(ShardQuery query, Consumer<@Nullable ShardReport> onReport) {
-    Supplier<ShardReport> report = shardLeader.inspect(query);
+    if (query instanceof ShardQuery.ListValues list) {
+      shardLeader.peekValues(
+          list.peek(), result -> sendReport(() -> new ShardReport.Values(result), onReport));
+    } else {
+      sendReport(shardLeader.inspect(query), onReport);
+    }
+  }
+
+  private void sendReport(Supplier<ShardReport> report, Consumer<@Nullable ShardReport> onReport) {
     Completion completion =
         new Completion(
             () ->

@@ -68,7 +68,7 @@ public final class ArrivalTimes {
   }
 
   /** Returns 0 for a value that precedes all ranges. */
-  long estimateAgeMillis(long valueId, long nowMillis) {
+  public long estimateAgeMillis(long valueId, long nowMillis) {
     int match =
         Collections.binarySearch(
             ranges, new Range(valueId, 0, 0), Comparator.comparingLong(Range::firstId));

@@ -111,7 +111,9 @@ public final class ChannelRequests {
     } else if (operation instanceof Operation.SetChannelTtl setTtl) {
       table.expiries.setTtl(channel.name, setTtl.ttl());
       return DONE;
-    } else if (operation instanceof Operation.CreateChannel creation) {
+    } else if (operation instanceof Operation.SetBuffer setting) {
+ return setBuffer(channel, setting.size());
+} else if (operation instanceof Operation.CreateChannel creation) {
       return openChannel(channel, creation.buffer());
 
     } else if (operation instanceof Operation.GetStatistics) {
@@ -127,8 +129,25 @@ public final class ChannelRequests {
     return new Result.Failed(
         FailureKind.FUNCTION_REJECTED,
         ("channel %s already exists with %s, so it cannot be opened with %s; omit the buffer to use the"
-                + " channel as it is, or drain and delete it, and create it again")
+                + " channel as it is, or drain and delete it, and create it again. lsa/set-buffer! changes a size")
             .formatted(channel.name, channel.queue.buffer.describe(), buffer.describe()));
+  }
+
+  private static Result setBuffer(Channel channel, int size) {
+    ValueQueue queue = channel.queue;
+    if (queue.isPromise()) {
+      return new Result.Failed(
+          FailureKind.FUNCTION_REJECTED,
+          "channel " + channel.name + " is a promise channel, whose buffer cannot change");
+    } else if (!queue.isBlocking() && size < queue.buffer.size() && size < queue.values.size()) {
+      return new Result.Failed(
+          FailureKind.FUNCTION_REJECTED,
+          "channel %s has %s with %d values, so the size %d would drop some; take them first"
+              .formatted(channel.name, queue.buffer.describe(), queue.values.size(), size));
+    }
+    queue.buffer =
+        new ChannelBuffer(queue.isBlocking() ? ChannelBuffer.Kind.FIXED : queue.buffer.kind(), size);
+    return DONE;
   }
 
   private @Nullable Result closeChannel(Channel channel, Session session, long sequence) {

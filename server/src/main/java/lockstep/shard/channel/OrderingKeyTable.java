@@ -95,6 +95,15 @@ final class OrderingKeyTable {
     return oldest == null ? Long.MAX_VALUE : oldest.value.id();
   }
 
+  /** Returns the {@code maxCount} blocked values with the lowest ids. */
+  List<BufferedValue> copyOldestValues(int maxCount) {
+    List<BufferedValue> values = new ArrayList<>();
+    for (BlockedValue next = oldest; next != null && values.size() < maxCount; next = next.newer) {
+      values.add(next.value);
+    }
+    return values;
+  }
+
   /** Returns the heap that the keys add to that of the same values without keys. */
   long estimateHeapBytes() {
     return keyBytes

@@ -27,7 +27,7 @@ public final class ValueQueue {
   /** Distinguishes this channel from earlier and later ones with the same name. */
   public final long id;
 
-  public final ChannelBuffer buffer;
+  public ChannelBuffer buffer;
   final ChunkedQueue<BufferedValue> values = new ChunkedQueue<>();
 
   /**

@@ -57,7 +57,7 @@ public final class ShardInspector {
       ShardReport report =
           new ShardReport.Description(
               state.objects.findObject(describe.name()),
-              channel == null ? null : channel.createSummary(hostFinder),
+              channel == null ? null : channel.createSummary(id -> findClientName(state, id), hostFinder),
               findPool(state, describe.name()));
       return () -> report;
     }
@@ -65,6 +65,11 @@ public final class ShardInspector {
         findLargestBacklogs(state.channels, ((ShardQuery.Rank) query).maxBacklogCount());
     Supplier<List<ShardReport.KeyRate>> keyRates = keySampler.captureRates();
     return () -> new ShardReport.Rankings(backlogs, keyRates.get());
+  }
+
+  private static @Nullable String findClientName(ShardState state, long sessionId) {
+    String name = state.sessions.getSession(sessionId).getClientName();
+    return name.isEmpty() ? null : name;
   }
 
   private static @Nullable Integer findPool(ShardState state, ObjectName name) {

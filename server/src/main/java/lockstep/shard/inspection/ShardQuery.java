@@ -1,5 +1,6 @@
 package lockstep.shard.inspection;
 
+import lockstep.protocol.Operation;
 import lockstep.protocol.ObjectName;
 import lockstep.wire.Tag;
 
@@ -26,4 +27,8 @@ public sealed interface ShardQuery {
   /** Asks for {@link ShardReport.Access}. */
   @Tag(230)
   record DescribeAccess() implements ShardQuery {}
+
+  /** Asks for {@link ShardReport.Values}. */
+  @Tag(240)
+  record ListValues(Operation.PeekValues peek) implements ShardQuery {}
 }

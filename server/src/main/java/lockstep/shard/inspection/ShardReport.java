@@ -1,5 +1,6 @@
 package lockstep.shard.inspection;
 
+import lockstep.protocol.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -121,4 +122,8 @@ public sealed interface ShardReport {
   @Tag(230)
   record Access(int shard, AccessPolicy policy, List<Long> usedBytes, boolean isEnforced)
       implements ShardReport {}
+
+  /** Answers {@link ShardQuery.ListValues} with the result that a client would get. */
+  @Tag(240)
+  record Values(Result result) implements ShardReport {}
 }

@@ -1,5 +1,9 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.leader.channel.ValuePeeker;
+import java.util.function.Consumer;
+import lockstep.protocol.Result;
+import lockstep.protocol.Operation;
 import java.util.List;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluator;
@@ -79,6 +83,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ChannelChanges channelChanges;
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
+ private final ValuePeeker peeker;
   private final BundleManager bundles;
   private final CutDriver cuts;
   private final ReadResponder reads;
@@ -132,7 +137,8 @@ public final class LeaderDispatcher implements ShardLeader {
     channelChanges = new ChannelChanges(term, state.channels, state.claims, state.heldPuts);
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
     topics = new TopicLeader(term, state.topics, state.channels, options.topicLayout());
-    ChannelOperations channelOperations =
+    peeker = new ValuePeeker(term, state.channels, state.topics, gateway, delayTimer);
+ChannelOperations channelOperations =
         new ChannelOperations(
             term,
             state.channels,
@@ -141,8 +147,7 @@ public final class LeaderDispatcher implements ShardLeader {
             grantedKeys,
             delayTimer,
             channelChanges,
-            probeResponder,
-            topics);
+            probeResponder, topics, peeker);
     bundles = new BundleManager(term, state.bundles, evaluator);
     CutParticipant cutParticipant =
         new CutParticipant(
@@ -448,6 +453,11 @@ public final class LeaderDispatcher implements ShardLeader {
         keySampler,
         gateway::findHost,
         term.context.getTopicContext().currentTimeMillis());
+  }
+
+  @Override
+  public void peekValues(Operation.PeekValues peek, Consumer<Result> onResult) {
+    var unused = peeker.peekValues(peek, onResult);
   }
 
   @Override

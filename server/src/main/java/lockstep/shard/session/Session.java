@@ -23,6 +23,7 @@ public final class Session {
 
   long nextSequence = 1;
   long releasedBelow = 1;
+  private String clientName = "";
   private String principal = "";
   private long silenceMillis;
   private long retainedBytes;
@@ -50,6 +51,15 @@ public final class Session {
 
   public void setPrincipal(String principal) {
     this.principal = principal;
+  }
+
+  /** Returns the name that the client has given itself, or "". */
+  public String getClientName() {
+    return clientName;
+  }
+
+  public void setClientName(String clientName) {
+    this.clientName = clientName;
   }
 
   public long getNextSequence() {

@@ -32,8 +32,7 @@ public final class SessionTable {
       String principal,
       long nextSequence,
       long releasedBelow,
-      long silenceMillis,
-      List<Long> pending) {}
+      long silenceMillis, String clientName, List<Long> pending) {}
 
   private record ResultImage(long sequence, Result result) {}
 
@@ -150,7 +149,7 @@ public final class SessionTable {
               session.getPrincipal(),
               session.nextSequence,
               session.releasedBelow,
-              session.getSilenceMillis(),
+              session.getSilenceMillis(), session.getClientName(),
               LongArrayList.wrap(session.copySequences(PendingRequest.class))));
     }
     snapshot.addAll(SESSION_CODEC, images);
@@ -172,6 +171,7 @@ public final class SessionTable {
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
       session.setSilenceMillis(image.silenceMillis());
+session.setClientName(image.clientName());
       for (long sequence : image.pending()) {
         session.addPending(sequence, PendingRequest.DEFERRED);
       }

@@ -82,6 +82,20 @@ public final class ChunkedQueue<T> {
     return element;
   }
 
+  /** Returns the {@code maxCount} oldest elements. */
+  public List<T> copyFirst(int maxCount) {
+    List<T> elements = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      for (int index = chunk.start; index < chunk.end; index++) {
+        if (elements.size() == maxCount) {
+          return elements;
+        }
+        elements.add(castElement(chunk.elements[index]));
+      }
+    }
+    return elements;
+  }
+
   /** Returns a supplier of the current elements, which any thread may call later. */
   public Supplier<List<T>> captureElements() {
     List<Slice> slices = new ArrayList<>(chunks.size());

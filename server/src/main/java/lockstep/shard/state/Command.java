@@ -71,6 +71,15 @@ public sealed interface Command {
     }
   }
 
+  /** Follows the opening of a session whose client has a name. */
+  @Tag(245)
+record SetClientName(long sessionId, String name) implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.sessions.getSession(sessionId).setClientName(name);
+    }
+  }
+
   /** Frees the results below {@code sequence}. */
   @Tag(2)
   record ReleaseBelow(long sessionId, long sequence) implements Command {

@@ -132,7 +132,7 @@ public final class Feed {
   }
 
   /** Returns when the first value after the window was put, or {@link Long#MAX_VALUE}. */
-  private long getUnfedMillis() {
+  public long getUnfedMillis() {
     if (nextOffset < log.tailOffset) {
       return nextMillis;
     }

@@ -60,7 +60,7 @@ public final class ChannelQueues {
       getQueue(channel).addWrite(write);
     } else if (operation instanceof Operation.DeleteChannel) {
       getQueue(channel).addDeletion(request);
-    } else if (operation instanceof Operation.GetStatistics) {
+    } else if (operation.isChannelRead() || operation instanceof Operation.SetBuffer) {
       startInOrder(request, channel, () -> submitNow(request));
     } else if (operation.canPark()) {
       awaits.submit(channel, request);

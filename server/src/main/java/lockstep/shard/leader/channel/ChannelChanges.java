@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the creation, closing and deletion of a channel among transactions. A claim has read
- * whether its channels exist and are open, so such a change waits until the claims end. New claims
+ * whether its channels exist, are open and have a buffer, so such a change waits until the claims end. New claims
  * are refused meanwhile: their transactions park outside all queues, which excludes deadlock.
  *
  * <p>An offer waits in the same way if its result depends on whether those claims put.
@@ -139,8 +139,7 @@ public final class ChannelChanges {
   }
 
   private static boolean isChange(Operation operation) {
-    return operation instanceof Operation.CreateChannel
-        || isClose(operation)
+    return operation instanceof Operation.CreateChannel || operation instanceof Operation.SetBuffer || isClose(operation)
         || operation instanceof Operation.DeleteChannel;
   }
 
@@ -206,7 +205,8 @@ public final class ChannelChanges {
     return channel == null
         ? operation instanceof Operation.CreateChannel
         : operation instanceof Operation.DeleteChannel
-            || (isClose(operation) && !channel.isClosed());
+            || (operation instanceof Operation.SetBuffer && channel.getBufferSize() == 0)
+|| (isClose(operation) && !channel.isClosed());
   }
 
   /** Returns the change of {@code name} to wait on, or null if no claim conflicts with it. */

@@ -1,5 +1,7 @@
 package lockstep.shard.leader.channel;
 
+import static java.util.Objects.requireNonNull;
+import lockstep.protocol.ValueListing;
 import java.util.Iterator;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
@@ -40,6 +42,7 @@ public final class ChannelOperations implements ChannelListener {
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
   private final TopicBarrier topicBarrier;
+ private final ValuePeeker peeker;
 
   public ChannelOperations(
       Term term,
@@ -50,7 +53,8 @@ public final class ChannelOperations implements ChannelListener {
       DelayTimer delayTimer,
       ChannelChanges channelChanges,
       ProbeResponder probeResponder,
-      TopicLeader topics) {
+      TopicLeader topics, ValuePeeker peeker) {
+ this.peeker = peeker;
     this.topics = topics;
     topicBarrier = new TopicBarrier(term, channelTable, claimTable, gateway, grantedKeys);
     this.term = term;
@@ -91,7 +95,7 @@ public final class ChannelOperations implements ChannelListener {
   private boolean dependsOnAcknowledgements(Operation.ChannelOperation operation) {
     boolean isPoll = operation instanceof Operation.Poll;
     Channel channel =
-        isPoll || operation instanceof Operation.GetStatistics
+        isPoll || operation.isChannelRead()
             ? channelTable.findChannel(operation.channel())
             : null;
     return channel != null
@@ -108,7 +112,7 @@ public final class ChannelOperations implements ChannelListener {
   }
 
   /**
-   * Holds a poll or a request for statistics until the grants of {@code deliveries} end, because
+   * Holds a poll or a read until the grants of {@code deliveries} end, because
    * their transactions may have acknowledged them and returned. A poll skips the stuck ones.
    */
   private void awaitDeliveries(
@@ -190,6 +194,9 @@ public final class ChannelOperations implements ChannelListener {
     long sessionId = session.getId();
     if (gateway.tryDenyDeferredRequest(session, sequence, operation.channel(), operation)) {
       return;
+    } else if (operation instanceof Operation.PeekValues peek) {
+      peekValues(sessionId, sequence, peek);
+      return;
     }
     Claim stuckClaim = channelChanges.findStuckClaim(operation);
     if (stuckClaim != null) {
@@ -216,6 +223,16 @@ public final class ChannelOperations implements ChannelListener {
             operation instanceof Operation.Postpone postpone
                 ? delayTimer.outageDelays.extendDelay(postpone)
                 : removeGrowth(operation)));
+  }
+
+  /** Only the leader knows the present time and the hosts, so it logs the result. */
+  private void peekValues(long sessionId, long sequence, Operation.PeekValues peek) {
+    RunningRequest read = peeker.peekValues(peek, result -> term.rejectRequest(sessionId, sequence, result));
+    if (read != null) {
+      LeaderSession session = requireNonNull(gateway.findSession(sessionId));
+      gateway.deferRequest(session, sequence, read);
+      session.countRunningRequest(sequence, ValueListing.MAX_BYTES, term.context.nanoTime());
+    }
   }
 
   /**

@@ -17,7 +17,7 @@ public final class DelayTimer {
   /** The longest time between logged readings while a delay is running. */
   private static final long MAX_STEP_MILLIS = 1000;
 
-  /** The same while values are buffered, so that a failover does not reset their age. */
+  /** The same while values are buffered or held, so that a failover does not reset their age. */
   private static final long BACKLOG_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final OutageDelays outageDelays;
@@ -87,6 +87,11 @@ public final class DelayTimer {
       }
       lastArrivalId = lastId;
     }
+  }
+
+  /** Returns the time since value {@code valueId} joined its queue. It logs nothing. */
+  public long estimateAgeMillis(long valueId) {
+    return valueId > lastArrivalId ? 0 : arrivalTimes.estimateAgeMillis(valueId, getNowMillis());
   }
 
   public void handleTick() {

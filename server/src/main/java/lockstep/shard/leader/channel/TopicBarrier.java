@@ -65,7 +65,7 @@ final class TopicBarrier {
       Channel window = channelTable.findChannel(operation.channel());
       return window != null && !window.hasQueuedValue();
     }
-    return operation instanceof Operation.GetStatistics
+    return operation.isChannelRead()
         || (operation instanceof Operation.UseTopic use
             && !(use.request() instanceof TopicRequest.Delete));
   }

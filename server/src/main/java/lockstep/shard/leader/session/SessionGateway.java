@@ -86,6 +86,12 @@ public final class SessionGateway {
     return session == null || session.client == null ? null : session.client.getHost();
   }
 
+  /** Returns the name of a session's client, or else what {@link #findHost} returns. */
+  public @Nullable String describeClient(long sessionId) {
+    String name = sessionTable.getSession(sessionId).getClientName();
+    return name.isEmpty() ? findHost(sessionId) : name;
+  }
+
   public Collection<LeaderSession> getSessions() {
     return sessions.values();
   }
@@ -153,6 +159,9 @@ public final class SessionGateway {
     }
     LeaderSession session =
         existing == null ? openSession(attach.nonce(), client) : sessions.get(existing.getId());
+    if (existing == null && !attach.clientName().isEmpty()) {
+      term.appendCommand(new Command.SetClientName(session.getId(), attach.clientName()));
+    }
     if (attach.attachId() < session.attachId) {
       notifiedClients.add(client);
       return null;
