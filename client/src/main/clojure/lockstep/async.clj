@@ -94,8 +94,8 @@
 (defn set-buffer!
   "Changes the size of the buffer of channel to the positive size, for all clients, and drops no
   value. Waiting puts enter in their order as far as there is room. An unbuffered channel gets a
-  fixed buffer. Throws IllegalArgumentException for a promise channel or a subscription, and for a
-  dropping or sliding buffer that has more than size values. Not available inside ls/dosync.
+  fixed buffer. Throws :lockstep/function-rejected for a promise channel or a subscription, and for
+  a dropping or sliding buffer that has more than size values. Not available inside ls/dosync.
   Returns nil."
   [^RemoteChannel channel size]
   (check-remote-channel channel)
@@ -179,13 +179,15 @@
 
 (defn get-failure
   "Returns why consume gave up on the held dead letter value, or nil for any other value: a map of
-  :error (the last exception), :attempts, and :channel (the name of the channel that it came from)."
+  :error (the last exception), :attempts, :channel (the name of the channel that it came from) and,
+  if it was put with one, :key."
   [^RemoteChannel channel value]
   (check-remote-channel channel)
   (when-let [failure (.getFailure (.getDelivery channel value))]
-    {:error (.error failure)
-     :attempts (long (.attemptCount failure))
-     :channel (.channelName failure)}))
+    (cond-> {:error (.error failure)
+             :attempts (long (.attemptCount failure))
+             :channel (.channelName failure)}
+      (some? (.key failure)) (assoc :key (.key failure)))))
 
 (defn delivery-count
   "Returns how many times the held value has been delivered, starting at 1."
@@ -300,7 +302,7 @@
 
   Returns a Closeable. Closing stops taking and waits for the running handlers, for at most the
   client's timeout, which :on-error is then told. The consumer also ends when the channel is closed
-  and drained.
+  and drained, or is deleted, which :on-error is told.
 
   Options:
     :concurrency     values handled at once (default 1)

@@ -1,5 +1,8 @@
 package lockstep.protocol;
 
+import lockstep.wire.WireWriter;
+import lockstep.wire.WireReader;
+import java.util.Arrays;
 import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
 
@@ -8,13 +11,24 @@ import lockstep.wire.MalformedDataException;
  * and happened on the channel that has the value.
  *
  * @param error the last exception as an encoded value
+ * @param orderingKey the {@link Envelope#orderingKey} that a dead letter had, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record StoredFailure(String channelName, int attemptCount, byte[] error) {
-  private static final Codec<StoredFailure> CODEC = Codec.of(StoredFailure.class);
+public record StoredFailure(String channelName, int attemptCount, byte[] error, byte[] orderingKey) {
+  /** The whole encoding in formats 1 to 3. The ordering key follows it. */
+  private record Header(String channelName, int attemptCount, byte[] error) {}
+
+  private static final Codec<Header> CODEC = Codec.of(Header.class);
+
+  public StoredFailure(String channelName, int attemptCount, byte[] error) {
+    this(channelName, attemptCount, error, new byte[0]);
+  }
+
 
   public static StoredFailure decode(byte[] bytes) {
-    return CODEC.decode(bytes);
+    WireReader reader = new WireReader(bytes);
+    Header header = CODEC.read(reader);
+    return new StoredFailure(header.channelName, header.attemptCount, header.error, Arrays.copyOfRange(bytes, reader.getOffset(), bytes.length));
   }
 
   /** Returns the abbreviated form of the failure in {@code bytes}, which may be malformed. */
@@ -33,6 +47,13 @@ public record StoredFailure(String channelName, int attemptCount, byte[] error) 
   }
 
   public byte[] encode() {
-    return CODEC.encode(this);
+    WireWriter writer = new WireWriter();
+    CODEC.write(writer, new Header(channelName, attemptCount, error));
+    writer.writeRaw(orderingKey, 0, orderingKey.length);
+    return writer.toByteArray();
+  }
+
+  public StoredFailure withOrderingKey(byte[] key) {
+    return new StoredFailure(channelName, attemptCount, error, key);
   }
 }

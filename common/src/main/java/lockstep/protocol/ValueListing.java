@@ -59,10 +59,17 @@ public record ValueListing(List<Entry> entries) {
 
   /** Returns the {@code limit} oldest values of this and {@code other}. Each keeps its order. */
   public ValueListing mergeListing(ValueListing other, int limit) {
-    List<Entry> merged = new ArrayList<>(entries);
-    merged.addAll(other.entries);
-    merged.sort(Comparator.comparingLong(Entry::ageMillis).reversed());
-    return new ValueListing(List.copyOf(merged.subList(0, Math.min(limit, merged.size()))));
+    // Ages come from the clocks of successive leaders, so a sort could reorder one partition.
+    List<Entry> merged = new ArrayList<>();
+    int index = 0;
+    int otherIndex = 0;
+    while (merged.size() < Math.min(limit, entries.size() + other.entries.size())) {
+      boolean isOwnNext =
+          otherIndex == other.entries.size()
+              || (index < entries.size() && entries.get(index).ageMillis >= other.entries.get(otherIndex).ageMillis);
+      merged.add(isOwnNext ? entries.get(index++) : other.entries.get(otherIndex++));
+    }
+    return new ValueListing(merged);
   }
 
   /** Returns the size of the values. */

@@ -91,7 +91,7 @@
       (is (= [held] (peek-field :value subscription {:state :held})))
       (wait-until #(= 1 (:held (lsa/get-stats subscription))))
       (is (= (group-indexes (remove #{(:index held)} (range 900))) (list-indexes))))
-    (is (thrown? IllegalArgumentException (lsa/set-buffer! subscription 5)))
+    (is (= :lockstep/function-rejected (catch-type (lsa/set-buffer! subscription 5))))
     (lsa/unsubscribe! topic "stopped")
     (is (= :lockstep/not-found (catch-type (lsa/peek-values subscription))))))
 
@@ -107,7 +107,6 @@
       (lsa/set-buffer! channel 0)
       (lsa/set-buffer! channel 3000000000)
       (lsa/set-buffer! channel (a/buffer 5))
-      (lsa/set-buffer! (lsa/promise-chan *client* (create-name)) 2)
       (lsa/get-chan *client* :name)
       (ls/connect servers {:name :billing})
       (ls/connect servers {:name ""})
@@ -129,7 +128,7 @@
       (is (every? true? (map await-value puts)))
       (is (nil? (a/offer! channel :excess)))
       (is (= (range 10000)
-             (take 10000 (mapcat identity (repeatedly #(lsa/take-batch! (lsa/auto-ack channel) 1000))))))))
+             (into [] (comp (mapcat (fn [_] (lsa/take-batch! (lsa/auto-ack channel) 1000))) (take 10000)) (range))))))
   (testing "of a transaction, and on an unbuffered channel"
     (let [channel (lsa/chan *client* (create-name))
           counter (ls/ref *client* (create-name) 0)]
@@ -150,5 +149,49 @@
     (is (= [2] (take-all fixed 1)))
     (lsa/set-buffer! sliding 3)
     (dotimes [index 4] (lsa/put! sliding index))
-    (is (thrown-with-msg? IllegalArgumentException #"would drop" (lsa/set-buffer! sliding 2)))
+    (is (= :lockstep/function-rejected (catch-type (lsa/set-buffer! sliding 2))))
+    (is (= :lockstep/function-rejected (catch-type (lsa/set-buffer! (lsa/promise-chan *client* (create-name)) 2))))
     (is (= [1 2 3] (take-all sliding 3)))))
+
+(deftest the-cause-of-a-refusal-names-the-object
+  (let [north (ls/ref *client* "depot/north" 1 :validator nat-int?)
+        south (ls/ref *client* "depot/south" 0 :validator nat-int?)
+        describe (fn [f] (try (f) (catch IllegalStateException e [(ex-message e) (ex-message (ex-cause e))])))]
+    (are [form object-name] (= ["Invalid reference state" (str "Invalid reference state: the validator of \"" object-name "\" refused the value")]
+                               (describe (fn [] form)))
+      (ls/dosync (alter north dec) (alter south dec)) "depot/south"
+      (set-validator! north neg?) "depot/north"
+      (ls/atom *client* "refused" -1 :validator pos?) "refused")))
+
+(deftest a-dead-letter-has-its-ordering-key
+  (let [tasks (lsa/chan *client* (create-name) 4)
+        dead-letters (lsa/chan *client* (create-name) 4)
+        last-letters (lsa/chan *client* (create-name) 4)
+        consume-into #(lsa/consume %1 (fn [_] (throw (ex-info "poison" {})))
+                                   {:dead-letter %2 :max-attempts 1 :on-error (fn [_])})
+        take-failure #(dissoc (lsa/get-failure % (take-value %)) :error)]
+    (lsa/put! tasks {:index 0} {:key [:parcel 7]})
+    (lsa/put! tasks {:index 1})
+    (with-open [_ (consume-into tasks dead-letters)
+                _ (consume-into dead-letters last-letters)]
+      (is (= #{{:attempts 1 :channel (name dead-letters) :key [:parcel 7]} {:attempts 1 :channel (name dead-letters)}}
+             (set (repeatedly 2 #(take-failure last-letters))))))))
+
+(deftest a-consumer-reports-a-deletion-but-no-close
+  (let [topic (lsa/topic *client* (create-name) {:partitions 2})
+        list-errors (fn [source put-target end!]
+                      (let [errors (atom [])
+                            handled (promise)
+                            consumer (lsa/consume source #(do (lsa/ack! source %) (deliver handled true) nil)
+                                                  {:on-error #(swap! errors conj (:type (ex-data %)))})]
+                        (when put-target
+                          (lsa/put! put-target {})
+                          (await-value handled))
+                        (end!)
+                        (await-value (.getCompletion consumer))
+                        @errors))
+        [closed deleted] (repeatedly 2 #(lsa/chan *client* (create-name) 4))]
+    (is (= [] (list-errors closed closed #(a/close! closed))))
+    (is (= [:lockstep/not-found] (list-errors deleted deleted #(lsa/delete! deleted))))
+    (is (= [:lockstep/not-found] (list-errors (lsa/get-chan *client* (create-name)) nil #(do))))
+    (is (= [:lockstep/not-found] (list-errors (lsa/subscribe topic "billing") topic #(lsa/unsubscribe! topic "billing"))))))

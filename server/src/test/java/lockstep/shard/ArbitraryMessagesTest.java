@@ -286,7 +286,9 @@ class ArbitraryMessagesTest {
               .get(raw);
       if (generator != null) {
         return generator.get();
-      } else if (raw.isEnum()) {
+      } else if (raw == String.class) {
+ return choose(List.of("", "name", "x".repeat(200)));
+} else if (raw.isEnum()) {
         return choose(List.of(raw.getEnumConstants()));
       } else if (raw.isSealed()) {
         return generateComponent(choose(List.of(raw.getPermittedSubclasses())), shard);

@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.client.channel.queue.ChannelQueue;
 import java.util.List;
 import java.util.Objects;
 import lockstep.client.core.ConsumerWindow;
@@ -33,7 +34,7 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
 
   @Override
   public Delivery<T> createDelivery(TakeOutcome.Taken taken, byte @Nullable [] failure) {
-    return Deliveries.createDelivery(source, taken, failure, /* isHandled= */ true);
+    return Deliveries.createDelivery(source, taken, failure == null ? null : DeliveryFailure.addOrderingKey(failure, taken.delivered()), /* isHandled= */ true);
   }
 
   @Override
@@ -46,6 +47,11 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
   public byte @Nullable [] findStoredFailure(DeliveredValue delivered) {
     byte[] stored = DeliveryFailure.parseFailure(delivered, source);
     return stored != null && DeliveryFailure.isFromChannel(stored, source) ? stored : null;
+  }
+
+  @Override
+  public Operation createCloseCheck() {
+    return ChannelQueue.createBarrier(source.getObjectName());
   }
 
   @Override
@@ -69,12 +75,11 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
   /** The move is one transaction if both channels are of one client. */
   @Override
   public boolean moveValue(DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
-    // Another cluster gets a summary of an exception whose data has a handle.
+    byte[] keyedFailure = DeliveryFailure.addOrderingKey(failure, delivered);
     byte[] targetFailure =
         Handles.isSameCluster(source.getStore(), target.getStore())
-            ? failure
-            : DeliveryFailure.decode(failure, source.channels.runtime)
-                .encode(target.channels.runtime);
+            ? keyedFailure
+            : DeliveryFailure.convertFailure(keyedFailure, source.channels.runtime, target.channels.runtime);
     byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), targetFailure);
     boolean isAtomic = target.channels.equals(source.channels);
     if (!(isAtomic

@@ -16,22 +16,54 @@ import org.jspecify.annotations.Nullable;
  * @param channelName the channel that it was consuming
  * @param attemptCount the attempts that failed
  * @param error a copy of the last exception
+ * @param key the ordering key that the value was put with, as in {@link PeekedValue#getKey}, or null
  */
-public record DeliveryFailure(String channelName, int attemptCount, Throwable error) {
-  private static final int MAX_ERROR_BYTES = 32 << 10;
+public record DeliveryFailure(String channelName, int attemptCount, Throwable error, @Nullable Object key) {
+ private static final int MAX_ERROR_BYTES = 32 << 10;
   private static final int MAX_SUMMARY_LENGTH = 1024;
+
+  public DeliveryFailure(String channelName, int attemptCount, Throwable error) {
+    this(channelName, attemptCount, error, null);
+  }
+
+  /** Returns {@code failure} with the key of {@code delivered}, which may be a dead letter itself. */
+  static byte[] addOrderingKey(byte[] failure, DeliveredValue delivered) {
+    Envelope envelope = Envelope.parse(delivered.value());
+    byte[] key = envelope.orderingKey();
+    byte[] earlierFailure = envelope.failure();
+    try {
+      if (key == null && earlierFailure != null) {
+        key = StoredFailure.decode(earlierFailure).orderingKey();
+      }
+      return key == null ? failure : StoredFailure.decode(failure).withOrderingKey(key).encode();
+    } catch (MalformedDataException e) {
+      return failure;
+    }
+  }
+
+  /** Returns {@code failure} for the cluster of {@code target}, without the handles of another. */
+  static byte[] convertFailure(byte[] failure, ClientRuntime source, ClientRuntime target) {
+    DeliveryFailure decoded = decode(failure, source);
+    byte[] converted = decoded.encode(target);
+    try {
+      var unused = target.encodeValue(decoded.key, () -> "the ordering key");
+    } catch (RuntimeException e) {
+      return converted;
+    }
+    return StoredFailure.decode(converted).withOrderingKey(StoredFailure.decode(failure).orderingKey()).encode();
+  }
 
   /** Returns the encoded failure that is stored with {@code delivered}, or null. */
   static byte @Nullable [] parseFailure(DeliveredValue delivered, RemoteChannel<?> channel) {
     byte[] stored = Envelope.parse(delivered.value()).failure();
-    return stored == null ? null : expandFailure(stored, channel);
+    return stored == null ? null : addOrderingKey(expandFailure(stored, channel), delivered);
   }
 
   static DeliveryFailure decode(byte[] bytes, ClientRuntime runtime) {
     StoredFailure stored = StoredFailure.decode(bytes);
     Throwable error = (Throwable) Objects.requireNonNull(runtime.decodeValue(stored.error()));
-    return new DeliveryFailure(stored.channelName(), stored.attemptCount(), error);
-  }
+    return new DeliveryFailure(stored.channelName(), stored.attemptCount(), error, stored.orderingKey().length == 0 ? null : runtime.decodeOrderingKey(stored.orderingKey()));
+}
 
   /**
    * Returns {@code bytes}, or a complete failure if the shard of {@code channel} abbreviated it.
@@ -63,7 +95,8 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
     }
   }
 
-  byte[] encode(ClientRuntime runtime) {
+  /** Omits the key. */
+byte[] encode(ClientRuntime runtime) {
     return new StoredFailure(channelName, attemptCount, encodeError(runtime)).encode();
   }
 

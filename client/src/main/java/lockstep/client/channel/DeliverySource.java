@@ -1,5 +1,6 @@
 package lockstep.client.channel;
 
+import lockstep.protocol.Operation;
 import lockstep.client.core.ConsumerWindow;
 import lockstep.client.core.WindowHandler;
 import lockstep.client.session.ClientMemoryBudget;
@@ -20,6 +21,9 @@ public interface DeliverySource<T> {
    * @param failure replaces the encoded failure that is stored with the value, unless it is null
    */
   Delivery<T> createDelivery(TakeOutcome.Taken taken, byte @Nullable [] failure);
+
+  /** Returns an operation without effect that ends in {@code Result.Closed} if the source is closed. */
+  Operation createCloseCheck();
 
   /** Returns an encoded {@link DeliveryFailure} of this source. */
   byte[] encodeFailure(int attemptCount, Throwable error);

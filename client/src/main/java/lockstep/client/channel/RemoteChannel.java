@@ -257,7 +257,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * Changes the size of the buffer, for all clients, and drops no value. Waiting puts enter in
    * their order as far as there is room. An unbuffered channel gets a fixed buffer.
    *
-   * @throws IllegalArgumentException unless {@code size} is positive, for a promise channel or a subscription, and for a
+   * @throws IllegalArgumentException unless {@code size} is positive
+   * @throws LockstepException {@code FUNCTION_REJECTED} for a promise channel or a subscription, and for a
    *     dropping or sliding buffer that has more than {@code size} values
    */
   public void setBufferSize(int size) {

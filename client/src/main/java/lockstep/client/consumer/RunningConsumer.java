@@ -1,5 +1,6 @@
 package lockstep.client.consumer;
 
+import lockstep.protocol.FailureKind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -281,11 +282,45 @@ public final class RunningConsumer implements ChannelConsumer {
     if (isIdle && isWindowClosed) {
       end();
     } else if (isIdle && isDrained && concurrency > 0 && !isStopping) {
-      stop();
+ checkDeletion();
+ stop();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
       isEndScheduled = true;
       runtime.getCore().schedule(CANCELLATION_TIMEOUT_NANOS, this::endUnlessSettling);
       runtime.getCore().schedule(runtime.getTimeoutNanos(), this::end);
+    }
+  }
+
+  /** A source that has ended, and is not closed, was deleted. It may have been created again. */
+  private void checkDeletion() {
+    settlingCount++;
+    runtime.getCore().submit(source.createCloseCheck(), null, runtime.getTimeoutNanos(),
+            new ResultHandler() {
+              @Override
+              public void handleResult(Result result) {
+                if (result instanceof Result.Done || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND)) {
+                  executor.execute(RunningConsumer.this::reportDeletion);
+                } else {
+                  handleSettled();
+                }
+              }
+
+              @Override
+              public void handleFailure(RequestFailure failure) {
+                handleSettled();
+              }
+            });
+  }
+
+  /** The report precedes the completion. */
+  private void reportDeletion() {
+    try {
+      processor.reportError(
+          new LockstepException(
+              ErrorType.NOT_FOUND,
+              "a consumer of " + source + " has ended, because that was deleted or never created"));
+    } finally {
+      handleSettled();
     }
   }
 

@@ -226,29 +226,36 @@ final class ObjectState {
   /** Throws what Clojure throws if the object's validator refuses {@code candidate}. */
   void validate(@Nullable Object candidate) {
     if (hasValidator()) {
-      requireValid(() -> callValidator(candidate));
+      requireValid(name, () -> callValidator(candidate));
     }
   }
 
   /** As {@link #validate(Object)}, for a validator that is not installed yet. */
-  static void validate(@Nullable Object newValidator, @Nullable Object candidate) {
+  static void validate(ObjectName name, @Nullable Object newValidator, @Nullable Object candidate) {
     if (newValidator != null) {
-      requireValid(() -> invokeValidator(newValidator, candidate));
+      requireValid(name, () -> invokeValidator(newValidator, candidate));
     }
   }
 
-  private static void requireValid(Callable<@Nullable Object> check) {
+  /** Programs compare the message with Clojure's, so another exception names the object. */
+private static void requireValid(ObjectName name, Callable<@Nullable Object> check) {
     boolean isValid;
     try {
       isValid = RT.booleanCast(check.call());
     } catch (RuntimeException e) {
       throw e;
     } catch (Exception e) {
-      throw new IllegalStateException("Invalid reference state", e);
+      IllegalStateException refusal = new IllegalStateException("Invalid reference state", e);
+refusal.addSuppressed(describeRefusal(name));
+throw refusal;
     }
     if (!isValid) {
-      throw new IllegalStateException("Invalid reference state");
-    }
+      throw new IllegalStateException("Invalid reference state", describeRefusal(name)); } }
+
+  private static IllegalStateException describeRefusal(ObjectName name) {
+    IllegalStateException description = new IllegalStateException("Invalid reference state: the validator of \"" + name + "\" refused the value");
+    description.setStackTrace(new StackTraceElement[0]);
+    return description;
   }
 
   @SuppressWarnings({"unchecked", "NullAway"}) // A malformed call fails with an exception.

@@ -349,7 +349,7 @@ final class Transaction {
     }
     IPersistentMap metadata = (IPersistentMap) arguments[2];
     TimeToLive ttl = parseTtl(arguments.length > 3 ? arguments[3] : null);
-    ObjectState.validate(arguments[1], arguments[0]);
+    ObjectState.validate(state.name, arguments[1], arguments[0]);
     state.replaceObject(target.getKind(), arguments[0]);
     state.setValidator(arguments[1]);
     state.setMetadata(metadata);
@@ -358,7 +358,7 @@ final class Transaction {
   }
 
   private static void installValidator(ObjectState state, @Nullable Object validator) {
-    ObjectState.validate(validator, state.getValue());
+    ObjectState.validate(state.name, validator, state.getValue());
     state.setValidator(validator);
   }
 

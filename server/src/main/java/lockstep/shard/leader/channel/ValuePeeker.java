@@ -58,8 +58,9 @@ public final class ValuePeeker {
       return null;
     }
     boolean includesFiles = feed != null && peek.state() == ValueState.BUFFERED;
-    // The values of a window were put before those that have not entered it.
-    long minAgeMillis = feed != null && includesFiles ? computeAge(feed.getUnfedMillis()) : 0;
+    long nowMillis = term.context.getTopicContext().currentTimeMillis();
+// The values of a window were put before those that have not entered it.
+    long minAgeMillis = feed != null && includesFiles ? nowMillis - feed.getUnfedMillis() : 0;
     ValueListing.Builder listing = new ValueListing.Builder(peek.limit());
     for (OldestValues.Value value :
         OldestValues.listValues(channelTable, channel, peek.state(), peek.limit())) {
@@ -76,12 +77,8 @@ public final class ValuePeeker {
       onResult.accept(new Result.Peeked(listing.build()));
       return null;
     }
-    FileListing files = new FileListing(feed, listing, onResult);
+    FileListing files = new FileListing(feed, nowMillis, listing, onResult);
     return files.tryFinish() ? null : files;
-  }
-
-  private long computeAge(long putMillis) {
-    return Math.max(0, term.context.getTopicContext().currentTimeMillis() - putMillis);
   }
 
   /** Continues a listing with the values that have not entered the window of a feed. */
@@ -91,7 +88,7 @@ public final class ValuePeeker {
     private final Consumer<Result> onResult;
     private boolean isStopped;
 
-    FileListing(Feed feed, ValueListing.Builder listing, Consumer<Result> onResult) {
+    FileListing(Feed feed, long nowMillis, ValueListing.Builder listing, Consumer<Result> onResult) {
       super(ValueListing.MAX_BYTES);
       this.listing = listing;
       this.onResult = onResult;
@@ -100,7 +97,7 @@ public final class ValuePeeker {
               topicTable,
               feed,
               (value, putMillis) ->
-                  listing.addEntry(new ValueListing.Entry(value, computeAge(putMillis), 0, null)));
+                  listing.addEntry(new ValueListing.Entry(value, Math.max(0, nowMillis - putMillis), 0, null)));
     }
 
     /** Returns false if it has started to read a file instead. */
