@@ -21,6 +21,7 @@ tests:
       - {series: 'lockstep_leader_terms_total{job="lockstep"}', values: 20+0x60}
       - {series: 'lockstep_replicas{job="lockstep",role="leader"}', values: 20+0x60}
       - {series: 'lockstep_channel_backlog_values{job="lockstep"}', values: 500+0x60}
+      - {series: 'lockstep_monitored_channel_oldest_age_seconds{job="lockstep",channel="tasks",kind="channel",state="held"}', values: 20+0x60}
       - {series: 'lockstep_certificate_expiry_timestamp_seconds{job="lockstep"}', values: 9000000+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -45,6 +46,7 @@ tests:
       - {series: 'lockstep_leader_terms_total{job="lockstep"}', values: 20+20x60}
       - {series: 'lockstep_replicas{job="lockstep",role="leader"}', values: 20+0x60}
       - {series: 'lockstep_channel_backlog_values{job="lockstep"}', values: 500+600x60}
+      - {series: 'lockstep_monitored_channel_oldest_age_seconds{job="lockstep",channel="tasks",kind="channel",state="held"}', values: 0+60x60}
       - {series: 'lockstep_certificate_expiry_timestamp_seconds{job="lockstep"}', values: 900000+0x60}
       - {series: 'lockstep_topic_unacknowledged_bytes{job="lockstep"}', values: 600+0x60}
       - {series: 'lockstep_topic_budget_bytes{job="lockstep"}', values: 1000+0x60}
@@ -66,4 +68,5 @@ tests:
           - {labels: '{alertname="LockstepSlowDisk"}', value: 1}
           - {labels: '{alertname="LockstepFrequentElections"}', value: 1}
           - {labels: '{alertname="LockstepBacklogGrowing"}', value: 1}
+          - {labels: '{alertname="LockstepChannelValueOld"}', value: 1}
           - {labels: '{alertname="LockstepCertificateExpiring"}', value: 1}

@@ -101,6 +101,14 @@ groups:
         annotations:
           summary: "Channels have filled faster than they drain for 30 minutes."
           runbook: docs/operations.md#first-checks
+      # A copy with a selector such as {channel="tasks"} gives one channel a threshold of its own.
+      - alert: LockstepChannelValueOld
+        expr: max by (job, channel, kind) (lockstep_monitored_channel_oldest_age_seconds) > 300
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A value of {{ $labels.kind }} {{ $labels.channel }} is unacknowledged after 5 minutes."
+          runbook: docs/channels.md#finding-a-stuck-value
       - alert: LockstepCertificateExpiring
         expr: lockstep_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 5m

@@ -1,5 +1,6 @@
 package lockstep.admin;
 
+import lockstep.shard.inspection.MonitoredChannel;
 import java.util.List;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaDiskBytes space that the placement of replicas may still use
  * @param stateHeapBytes estimated heap of its replicas
  * @param stuckKeys on the shards that it leads, at most {@link #MAX_STUCK_KEYS_PER_SHARD} of each
+ * @param monitoredChannels on the shards that it leads
  */
 public record NodeHealth(
     boolean isDegraded,
@@ -48,7 +50,7 @@ public record NodeHealth(
     int clientCount,
     List<ObjectName> stuckKeys,
     ActivityCounters.Totals activity,
-    TopicHealth topics) {
+    TopicHealth topics, List<MonitoredChannel> monitoredChannels) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
 
   /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */

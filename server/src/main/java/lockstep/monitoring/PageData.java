@@ -1,5 +1,7 @@
 package lockstep.monitoring;
 
+import java.util.ArrayList;
+import lockstep.shard.inspection.MonitoredChannel;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
 import java.util.List;
@@ -31,7 +33,7 @@ record PageData(
     Map<Integer, Resources> resources,
     RankingReport rankings,
     long rankedShardCount,
-    List<TopicSummary> topics,
+    List<TopicSummary> topics, List<MonitoredChannel> monitoredChannels,
     List<RateHistory.Sample> history) {
   private static final int RANKING_LENGTH = 10;
 
@@ -44,9 +46,11 @@ record PageData(
       List<AdminReply.Ranked> rankings,
       List<RateHistory.Sample> history) {
     Map<Integer, Resources> resources = new TreeMap<>();
+List<MonitoredChannel> monitoredChannels = new ArrayList<>();
     for (AdminReply.NodeStatus answer : status.nodeStatuses().values()) {
       NodeHealth health = answer.health();
       if (health != null) {
+monitoredChannels.addAll(health.monitoredChannels());
         resources.put(
             answer.nodeId(),
             new Resources(
@@ -72,7 +76,7 @@ record PageData(
         RankingReport.create(
             rankings.stream().map(AdminReply.Ranked::rankings).toList(), RANKING_LENGTH),
         rankings.stream().flatMap(reply -> reply.shards().stream()).distinct().count(),
-        status.listTopics(),
+        status.listTopics(), MonitoredChannel.mergeParts(monitoredChannels),
         history);
   }
 

@@ -1,5 +1,6 @@
 package lockstep.monitoring;
 
+import lockstep.shard.inspection.MonitoredChannel;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -37,7 +38,7 @@ import lockstep.shard.ShardStatistics;
 import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
-/** One scrape of a node. Labels name no object but topics and their subscriptions. */
+/** One scrape of a node. Labels name no object but topics, their subscriptions and monitored channels. */
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
@@ -79,7 +80,8 @@ final class PrometheusMetrics {
       scrape.addState(view);
       scrape.addResources(view);
       scrape.addTopics(view.health().topics());
-      scrape.addActivity(view);
+      scrape.addMonitoredChannels(view.health().monitoredChannels());
+scrape.addActivity(view);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -117,10 +119,11 @@ final class PrometheusMetrics {
   }
 
   private static GaugeDataPointSnapshot createPoint(String label, String labelValue, long value) {
-    return GaugeDataPointSnapshot.builder()
-        .labels(Labels.of(label, labelValue))
-        .value((double) value)
-        .build();
+    return createPoint(Labels.of(label, labelValue), (double) value);
+  }
+
+  private static GaugeDataPointSnapshot createPoint(Labels labels, double value) {
+    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
   }
 
   private void addReplication(NodeView view) {
@@ -246,6 +249,23 @@ final class PrometheusMetrics {
       }
     }
     metrics.add(gauge.build());
+  }
+
+  private void addMonitoredChannels(List<MonitoredChannel> channels) {
+    String prefix = PREFIX + "monitored_channel_";
+    GaugeSnapshot.Builder values = GaugeSnapshot.builder().name(prefix + "values").help("Unacknowledged values on the shards led here.");
+    GaugeSnapshot.Builder ages = GaugeSnapshot.builder().name(prefix + "oldest_age_seconds").help("Time since the oldest such value on the shards led here joined its queue.");
+    GaugeSnapshot.Builder takers = GaugeSnapshot.builder().name(prefix + "takers").help("Clients that wait on a take or hold a value.");
+    for (MonitoredChannel channel : channels) {
+      Labels labels = Labels.of("channel", channel.name(), "kind", channel.kind());
+      values.dataPoint(createPoint(labels.add("state", "buffered"), (double) channel.bufferedCount()));
+      values.dataPoint(createPoint(labels.add("state", "delayed"), (double) channel.delayedCount()));
+      values.dataPoint(createPoint(labels.add("state", "held"), (double) channel.heldCount()));
+      ages.dataPoint(createPoint(labels.add("state", "buffered"), channel.oldestBufferedAgeMs() / 1000.0));
+      ages.dataPoint(createPoint(labels.add("state", "held"), channel.oldestHeldAgeMs() / 1000.0));
+      takers.dataPoint(createPoint(labels, channel.takerCount()));
+    }
+    metrics.addAll(List.of(values.build(), ages.build(), takers.build()));
   }
 
   private void addResources(NodeView view) {

@@ -18,6 +18,12 @@ public enum Setting {
   HTTP_ADDRESS,
 
   /**
+   * Gives the listed channels and subscriptions metrics of their own. Empty, because each name adds six time
+   * series and shows in them. List those that need an alert. See journal/finding-and-repairing.md.
+   */
+  MONITORED_CHANNELS,
+
+  /**
    * Encrypts and authenticates every connection. Off, because it needs the cluster's own
    * certificates. Set it for any address but loopback. See journal/tls.md.
    */

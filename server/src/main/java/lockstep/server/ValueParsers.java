@@ -1,5 +1,7 @@
 package lockstep.server;
 
+import lockstep.protocol.ObjectName;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -70,5 +72,17 @@ public final class ValueParsers {
       throw new IllegalArgumentException("expected 1 to 64 ASCII letters, digits, '.', '_' or '-'");
     }
     return text.toLowerCase(Locale.ROOT);
+  }
+
+  /** Parses object names, and prefixes that end in {@code *}, separated by commas. */
+  static List<String> parseNamePatterns(String text) {
+    List<String> patterns = Stream.of(text.split(",")).map(String::strip).filter(pattern -> !pattern.isEmpty()).toList();
+    for (String pattern : patterns) {
+      if (pattern.lastIndexOf('*', pattern.length() - 2) >= 0) {
+        throw new IllegalArgumentException("expected names separated by commas, each with * at most at its end");
+      }
+      var unused = ObjectName.of(pattern);
+    }
+    return patterns;
   }
 }

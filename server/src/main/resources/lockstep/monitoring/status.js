@@ -144,6 +144,19 @@ function drawRankings({rankings, ranked_shard_count, status}) {
   ], isComplete ? 'Too few requests to sample.' : 'Unknown.');
 }
 
+function drawMonitoredChannels({monitored_channels: channels}) {
+  document.getElementById('monitored').hidden = channels.length === 0;
+  drawTable('monitored-channels', channels, [
+    ['Name', createName, 'text'],
+    ['Buffered', channel => channel.buffered_count],
+    ['Oldest', channel => channel.buffered_count === 0 ? null : formatDuration(channel.oldest_buffered_age_ms)],
+    ['Held', channel => channel.held_count],
+    ['Oldest held', channel => channel.held_count === 0 ? null : formatDuration(channel.oldest_held_age_ms)],
+    ['Delayed', channel => channel.delayed_count, 'optional'],
+    ['Takers', channel => channel.taker_count, 'optional'],
+  ], '');
+}
+
 function drawTopics({topics}) {
   document.getElementById('topics').hidden = topics.length === 0;
   const rows = topics.flatMap(topic => topic.subscriptions.map(subscription => ({...subscription, topic})));
@@ -202,6 +215,7 @@ function drawPage(page) {
   setContent('identity', `cluster ${page.status.cluster_id}, seen from node ${page.node_id}`);
   drawHealth(page);
   drawRankings(page);
+  drawMonitoredChannels(page);
   drawTopics(page);
   drawNodes(page);
   drawShards(page.status);

@@ -1,5 +1,8 @@
 package lockstep.monitoring;
 
+import java.util.stream.LongStream;
+import lockstep.client.channel.TopicOptions;
+import lockstep.client.channel.RemoteTopic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,10 +81,10 @@ class HttpPortTest {
   }
 
   @Test
-  void exportsMetricsWithoutObjectNames() throws Exception {
-    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp());
+  void exportsMetricsWithoutObjectNames() throws Exception { try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp().setProperty("monitored-channels", "listed"));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
-      client.atom("secret-name").create(1L);
+      client.getChannels().openChannel("listed", null);
+client.atom("secret-name").create(1L);
       client.atom("secret-name").getValue();
       RemoteChannel<Long> channel =
           client
@@ -121,6 +124,35 @@ class HttpPortTest {
               .filter(line -> line.contains("lockstep_"))
               .collect(Collectors.joining("\n", "", "\n"));
       Programs.runProgram(directory, ownMetrics, List.of("promtool", "check", "metrics"));
+    }
+  }
+
+  @Test
+  void reportsTheListedChannelsAndSubscriptions() throws Exception {
+    ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp().setProperty("monitored-channels", " tasks/* ,events/billing, absent,"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<Long> tasks = client.getChannels().openChannel("tasks/\"a\"\n", buffer);
+      List.of(1L, 2L, 3L).forEach(tasks::put);
+      tasks.take();
+      client.getChannels().openChannel("tasks", buffer).put(1L);
+      RemoteTopic<Long> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
+      List.of("billing", "export").forEach(topic::subscribe);
+      LongStream.range(0, 20).forEach(topic::put);
+      Address address = cluster.findHttpAddress(0);
+
+      String channelLabels = "{channel=\"tasks/\\\"a\\\"\\n\",kind=\"channel\"";
+      assertThat(fetch(address, "/metrics").lines().filter(line -> line.matches("lockstep_monitored_channel_(values|takers).*")))
+          .filteredOn(line -> !line.endsWith(" 0.0"))
+          .containsExactlyInAnyOrder(
+              "lockstep_monitored_channel_values" + channelLabels + ",state=\"buffered\"} 2.0",
+              "lockstep_monitored_channel_values" + channelLabels + ",state=\"held\"} 1.0",
+              "lockstep_monitored_channel_takers" + channelLabels + "} 1.0",
+              "lockstep_monitored_channel_values{channel=\"events/billing\",kind=\"subscription\",state=\"buffered\"} 20.0");
+      
+      awaitText(address, "/metrics", "oldest_age_seconds" + channelLabels + ",state=\"held\"} ");
+      assertThat(fetch(address, "/status.json"))
+          .contains("\"monitored_channels\":[{\"name\":\"events/billing\",\"kind\":\"subscription\",\"buffered_count\":20,");
     }
   }
 

@@ -1,5 +1,9 @@
 package lockstep.shard;
 
+import lockstep.shard.inspection.ShardReport;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.MonitoredChannel;
+import java.util.stream.IntStream;
 import lockstep.protocol.ValueListing;
 import lockstep.protocol.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +59,32 @@ class ChannelStatisticsTest {
     ValueListing.Entry after = ((Result.Peeked) fixture.connect(0).call(peek)).listing().entries().get(0);
     assertThat(after.holder()).isEqualTo(before.holder());
     assertThat(after.ageMillis()).isBetween(55_000L, 65_000L);
+  }
+
+  private List<MonitoredChannel> measureChannels(ShardFixture monitored) {
+    return ((ShardReport.Monitored) monitored.shards.get(0).leader.inspect(new ShardQuery.MeasureMonitored()).get()).channels();
+  }
+
+  @Test
+  void monitorReportsPresentAgesAndBoundsItsChannels() {
+    ShardFixture monitored = new ShardFixture(1, ShardOptions.DEFAULTS.withMonitoredChannels(List.of("reply/*", "idle")));
+    TestClient worker = monitored.connect(0);
+    ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 8);
+    IntStream.range(0, 300).forEach(index -> worker.call(new Operation.CreateChannel(ObjectName.of("reply/" + index), buffer)));
+    worker.call(new Operation.CreateChannel(ObjectName.of("idle"), buffer));
+    ObjectName busy = ObjectName.of("reply/299");
+    monitored.advanceTime(Duration.ofSeconds(1));
+    worker.put(busy, "hung");
+    worker.demand(busy, 1);
+    monitored.advanceTime(Duration.ofSeconds(2));
+    worker.put(busy, "waiting");
+    monitored.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(measureChannels(monitored))
+        .hasSize(256)
+        .contains(
+            new MonitoredChannel("reply/299", "channel", 1, 0, 1, 1, 1000, 3000),
+            new MonitoredChannel("idle", "channel", 0, 0, 0, 0, 0, 0));
   }
 
   @Test

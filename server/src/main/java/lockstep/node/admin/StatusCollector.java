@@ -1,5 +1,6 @@
 package lockstep.node.admin;
 
+import lockstep.shard.inspection.MonitoredChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,7 +40,8 @@ public final class StatusCollector {
   private final List<ReplicaStatus> replicas = new ArrayList<>();
   private final List<ObjectName> stuckKeys = new ArrayList<>();
   private final List<TopicSummary> topics = new ArrayList<>();
-  private final Set<Integer> formerShards = new HashSet<>();
+  private final List<MonitoredChannel> monitoredChannels = new ArrayList<>();
+private final Set<Integer> formerShards = new HashSet<>();
   private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
 
@@ -71,7 +73,8 @@ public final class StatusCollector {
       Leadership leadership = host.getLeadership();
       if (leadership != null) {
         stuckKeys.addAll(leadership.findStuckKeys(NodeHealth.MAX_STUCK_KEYS_PER_SHARD));
-        topics.addAll(
+        monitoredChannels.addAll(((ShardReport.Monitored) leadership.captureReport(new ShardQuery.MeasureMonitored()).get()).channels());
+topics.addAll(
             ((ShardReport.Topics) leadership.captureReport(new ShardQuery.ListTopics()).get())
                 .topics());
       }
@@ -138,7 +141,7 @@ public final class StatusCollector {
             budget.unacknowledgedBytes(),
             budget.budgetBytes(),
             budget.damagedBlocks(),
-            TopicSummary.merge(topics)));
+            TopicSummary.merge(topics)), MonitoredChannel.mergeParts(monitoredChannels));
   }
 
   /**

@@ -31,4 +31,8 @@ public sealed interface ShardQuery {
   /** Asks for {@link ShardReport.Values}. */
   @Tag(240)
   record ListValues(Operation.PeekValues peek) implements ShardQuery {}
+
+  /** Asks for {@link ShardReport.Monitored}. */
+  @Tag(241)
+  record MeasureMonitored() implements ShardQuery {}
 }

@@ -126,4 +126,8 @@ public sealed interface ShardReport {
   /** Answers {@link ShardQuery.ListValues} with the result that a client would get. */
   @Tag(240)
   record Values(Result result) implements ShardReport {}
+
+  /** The channels and subscriptions on the shard that its leader's settings list. */
+  @Tag(241)
+  record Monitored(List<MonitoredChannel> channels) implements ShardReport {}
 }

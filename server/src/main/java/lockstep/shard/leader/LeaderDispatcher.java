@@ -1,5 +1,6 @@
 package lockstep.shard.leader;
 
+import lockstep.shard.inspection.ChannelMonitor;
 import lockstep.shard.leader.channel.ValuePeeker;
 import java.util.function.Consumer;
 import lockstep.protocol.Result;
@@ -84,6 +85,7 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
  private final ValuePeeker peeker;
+private final ChannelMonitor monitor;
   private final BundleManager bundles;
   private final CutDriver cuts;
   private final ReadResponder reads;
@@ -138,6 +140,7 @@ public final class LeaderDispatcher implements ShardLeader {
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
     topics = new TopicLeader(term, state.topics, state.channels, options.topicLayout());
     peeker = new ValuePeeker(term, state.channels, state.topics, gateway, delayTimer);
+monitor = new ChannelMonitor(options.monitoredChannels(), state, delayTimer::estimateAgeMillis);
 ChannelOperations channelOperations =
         new ChannelOperations(
             term,
@@ -445,6 +448,9 @@ ChannelOperations channelOperations =
   public Supplier<ShardReport> inspect(ShardQuery query) {
     if (query instanceof ShardQuery.DescribeAccess) {
       ShardReport report = usage.createReport();
+return () -> report; }
+    if (query instanceof ShardQuery.MeasureMonitored) {
+      ShardReport report = new ShardReport.Monitored(monitor.measureChannels(term.context.getTopicContext().currentTimeMillis()));
       return () -> report;
     }
     return ShardInspector.captureReport(

@@ -180,7 +180,7 @@ class StatusReportTest {
             0,
             stuckKeys,
             ActivityCounters.Totals.ZERO,
-            TopicHealth.NONE),
+            TopicHealth.NONE, List.of()),
         new ReplicaRole[] {LEADER, FOLLOWER, FOLLOWER});
   }
 
@@ -225,7 +225,7 @@ class StatusReportTest {
         0,
         List.of(),
         ActivityCounters.Totals.ZERO,
-        TopicHealth.NONE);
+        TopicHealth.NONE, List.of());
   }
 
   @Test
