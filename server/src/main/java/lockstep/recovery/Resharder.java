@@ -1,5 +1,7 @@
-package lockstep.shard.state;
+package lockstep.recovery;
 
+import lockstep.shard.state.BackupResolver;
+import lockstep.shard.state.ShardState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;

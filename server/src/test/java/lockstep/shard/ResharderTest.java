@@ -30,7 +30,7 @@ import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.session.Session;
 import lockstep.shard.state.BackupResolver;
 import lockstep.shard.state.Command;
-import lockstep.shard.state.Resharder;
+import lockstep.recovery.Resharder;
 import lockstep.shard.state.ShardState;
 import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
