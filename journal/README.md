@@ -10,7 +10,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Replication | [Our own Raft](own-raft.md), [outcomes instead of calls](replication-form.md), [values as deltas](value-deltas.md), [the steps of a replica](replica-steps.md) |
 | Storage | [The WAL](wal.md), [topics](topics.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
 | Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md) |
-| Recovery | [Backup and restore](backup.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md), [the lineage of a forced history](force-lineage.md) |
+| Recovery | [Backup and restore](backup.md), [another shard count](resharding.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md), [the lineage of a forced history](force-lineage.md) |
 | Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [the shard count](shard-count.md) |
 | Network | [Gateways](data-path.md), [cycles on a pool of threads](loop-pool.md), [packets, runs and delivery windows](client-messages.md), [mutual TLS](tls.md) |
 | Shard state | [Bytes or objects](state-form.md), [the structure of a leader](leader-structure.md), [scans and expiry](scans-and-expiry.md), [snapshots](snapshots.md), [watch events](watch-confirmation.md) |
@@ -22,7 +22,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Sandbox | [Stopping a function](sandbox.md), [repeatable runs](repeatable-runs.md), [allocation checks](allocation-without-the-watchdog.md) |
 | Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
 | Limits | [A full disk or heap](resource-exhaustion.md), [the memory budget](memory-budget.md), [overload](overload.md) |
-| Monitoring | [The status page](status-page.md) |
+| Monitoring | [The status page](status-page.md), [finding and repairing](finding-and-repairing.md) |
 | Tests and benchmarks | [The simulator](simulator.md), [an operator's commands in it](simulated-operator-commands.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [tests of costs and races](cost-and-race-tests.md), [the baseline](baseline.md), [build time](build-time.md) |
 
 ## Measurements and reviews

@@ -1,5 +1,7 @@
 package lockstep.checker;
 
+import lockstep.checker.HistoryEvent.ListedValue;
+import lockstep.protocol.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -456,5 +458,50 @@ class HistoryCheckerTest {
         events.stream().map(event -> codec.decode(codec.encode(event))).toList();
     assertThat(decoded.equals(events)).isTrue();
     assertValid();
+  }
+
+  private void addListing(long time, ValueState state, ListedValue... values) {
+    events.add(new HistoryEvent.Listed(CHANNEL, time, time + 1, state, 20, List.of(values)));
+  }
+
+  private void addHeldValue() {
+    addCommitted(1, 1, 2, put(7));
+    addDelivery(0, 3, 7, 1, 1);
+    addListing(4, ValueState.HELD, new ListedValue(7, ListedValue.getClientName(0)));
+    assertValid();
+  }
+
+  @Test
+  void listingNamesAnotherHolder() {
+    addHeldValue();
+    addListing(6, ValueState.HELD, new ListedValue(7, ListedValue.getClientName(1)));
+    assertViolates("listing");
+  }
+
+  @Test
+  void listingOmitsAHeldValue() {
+    addHeldValue();
+    addListing(6, ValueState.HELD);
+    assertViolates("listing");
+  }
+
+  @Test
+  void listingHasAnAcknowledgedValue() {
+    addHeldValue();
+    addCommitted(2, 6, 7, new Ack(7, 1));
+    addListing(8, ValueState.BUFFERED, new ListedValue(7, null));
+    assertViolates("listing");
+  }
+
+  @Test
+  void bufferHasAReplacedSize() {
+    for (int size : List.of(10, 20)) {
+      events.add(new HistoryEvent.ResizeRequested(CHANNEL, size, size));
+      events.add(new HistoryEvent.SizeConfirmed(CHANNEL, size, size + 5, size, true));
+    }
+    events.add(new HistoryEvent.SizeConfirmed(CHANNEL, 21, 30, 10, false));
+    assertValid();
+    events.add(new HistoryEvent.SizeConfirmed(CHANNEL, 26, 31, 10, false));
+    assertViolates("buffer size");
   }
 }

@@ -1,5 +1,9 @@
 package lockstep.simulation.workload;
 
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -149,6 +153,28 @@ final class TopicActions {
         subscription.name(),
         Scheduler.SECOND,
         new Receiver(topic, subscription, () -> pendingCount--));
+  }
+
+  /** Checks that a listing has each value once, and only those that are put and unacknowledged. */
+  void peekValues(SimulatedTopic topic, SimulatedTopic.Subscription subscription) {
+    long startTime = scheduler.takeTimestamp();
+    submitOperation(
+        new Operation.PeekValues(subscription.name(), ValueState.BUFFERED, (int) scheduler.drawLogUniform(1, 200)),
+        result -> {
+          if (!(result instanceof Result.Peeked peeked) || context.history.allowsLostWrites) {
+            return;
+          }
+          Set<Long> excludedValues = new HashSet<>();
+          subscription.history().deliveries.stream()
+              .filter(delivery -> !subscription.history().isRewound && delivery.ackCommitTime < startTime)
+              .forEach(delivery -> excludedValues.add(delivery.value));
+          for (ValueListing.Entry entry : peeked.listing().entries()) {
+            long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(entry.value()));
+            if (!topic.history.puts.containsKey(value) || !excludedValues.add(value)) {
+              throw new ViolationException("listing", subscription.name() + " must not list value " + value);
+            }
+          }
+        });
   }
 
   /** Consumes {@code subscription} for a while. */

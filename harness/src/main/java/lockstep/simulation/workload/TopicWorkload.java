@@ -131,6 +131,9 @@ final class TopicWorkload {
     SimulatedTopic topic = scheduler.drawElement(topics);
     Source source = scheduler.drawElement(sources);
     int choice = scheduler.getRandom().nextInt(20);
+    if (choice % 5 == 0 && actions.hasRoom()) {
+      actions.peekValues(source.topic(), source.subscription());
+    }
     for (int count = choice < 16 ? scheduler.getRandom().nextInt(1, 8) : 1;
         count > 0 && actions.hasRoom();
         count--) {

@@ -1,0 +1,26 @@
+# A restore with another shard count
+
+The [shard count](shard-count.md) was fixed for a cluster's life, so a team that outgrew it had to copy its data with its own program, which loses
+validators, delivery counts and the positions of subscriptions.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where | In the command, on `ShardState`s. Servers receive ordinary seeds | Replaying the content as client requests, which cannot set a delivery count or an offset. Splitting a live shard, which needs a versioned shard map in every route |
+| Memory | A shard has one range of hashes. So one pass over the old shards, in order, completes the new ones in order | Reading each old shard once for each new one, which is quadratic from 1 to 1,024 |
+| Moved keys | `BackupResolver` returns them to their homes, by the rules of a forced recovery with pools that report no key. Every restore does that now, and `open-backup` uses it | Leaving it to the restored cluster, as before. A pool's number means nothing with another count |
+| Ids of values | Dense, in their old order. The marks of feeds and the arrival times are mapped with them | Adding an offset for each old shard. After a `force` ids start at the base of an epoch, and the sum of such offsets passes the next epoch's base |
+| Clocks | Each new shard starts at 2^40 ms, and every due time and arrival time is shifted | The highest old clock, which takes another pass |
+| Segments | New ids. Each block gets its id and checksum replaced on its way, and keeps its position | Rewriting partitions. Their names do not depend on the shard count, so each moves whole |
+| Capacity check | A pass without uploads measures each new shard | Dividing the old sizes, which one large channel defeats |
+
+## Wrong guesses
+
+- Arrival times were assumed to rise with ids. In a merged shard they start again with each old shard, and a later merge of ranges made old values look new. Ranges now merge only in rising order.
+- `Resharder` was first in `shard.state`. `ArchitectureTest` refused that, rightly: replicated state must not derive an owner from a name.
+
+## Checks
+
+`ResharderTest` drains random states before and after, and compares all that a client could see. It also fails when `ShardState` gets a table that nobody has decided on.
+Six in ten restores of the simulator draw a new shard count. `BackupUnderLoadTest` audits a backup of 64 shards, taken under dispatch load, as 64, 16 and 256.
