@@ -120,6 +120,9 @@
    :seek [#{:take} #(lsa/seek! (:subscription %) :latest)]
    :close [#{:manage} #(a/close! (:channel %))]
    :channel-ttl [#{:manage} #(ls/set-ttl! (:channel %) 60000)]
+   :set-buffer [#{:manage} #(lsa/set-buffer! (:channel %) 16)]
+   :peek [#{:read} #(lsa/peek-values (:channel %))]
+   :peek-subscription [#{:read} #(lsa/peek-values (:subscription %))]
    :delete-channel [#{:manage} #(lsa/delete! (:channel %))]
    :unsubscribe [#{:manage} #(lsa/unsubscribe! (:topic %) "first")]
    :delete-topic [#{:manage} #(ls/delete! (:topic %))]})
