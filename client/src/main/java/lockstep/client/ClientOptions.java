@@ -1,8 +1,8 @@
 package lockstep.client;
 
-import lockstep.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
+import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,17 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long connecting, and each operation, may wait for the cluster
  * @param tlsCredentialFile a client credential for mutual TLS, or null for no TLS
  * @param failFast which operations do not wait for a shard without a majority
- * @param name what {@code peekValues} and {@code inspect} show as the holder of this client's values
+ * @param name what {@code peekValues} and {@code inspect} show as the holder of this client's
+ *     values
  */
-public record ClientOptions(Duration timeout, @Nullable Path tlsCredentialFile, FailFast failFast, @Nullable String name) {
- public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(30), null);
+public record ClientOptions(
+    Duration timeout, @Nullable Path tlsCredentialFile, FailFast failFast, @Nullable String name) {
+  public static final ClientOptions DEFAULTS = new ClientOptions(Duration.ofSeconds(30), null);
 
   private static final long MAX_TIMEOUT_DAYS = 365;
 
   public ClientOptions {
     if (name != null) {
       Limits.requireClientName(name);
-      if (name.isEmpty()) { throw new IllegalArgumentException("the name of a client cannot be empty"); }
+      if (name.isEmpty()) {
+        throw new IllegalArgumentException("the name of a client cannot be empty");
+      }
     }
     if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > MAX_TIMEOUT_DAYS) {
       throw new IllegalArgumentException(

@@ -1,6 +1,5 @@
 package lockstep.client;
 
-import java.util.Objects;
 import clojure.lang.IFn;
 import clojure.lang.IPersistentMap;
 import clojure.lang.LockingTransaction;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +100,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
             Calls.ENCODER.createValueCodec(new Resolver()),
             options.timeout().toNanos());
     runtime.getCore().setClientName(Objects.requireNonNullElse(options.name(), ""));
-consumers = new Consumers(runtime);
+    consumers = new Consumers(runtime);
     channels =
         new Channels(
             runtime, this, Calls.ENCODER, consumers, shouldFailFast(/* isRedelivered= */ true));

@@ -71,12 +71,21 @@ public sealed interface ClientMessage {
       long sessionId,
       CommitReceipt receipt,
       long lastDeliveryNumber,
-      List<WatchPosition> watches, String clientName) implements ShardMessage {
+      List<WatchPosition> watches,
+      String clientName)
+      implements ShardMessage {
     public Attach {
       Limits.requireClientName(clientName);
     }
 
-    public Attach(int shard, long attachId, SessionNonce nonce, long sessionId, CommitReceipt receipt, long lastDeliveryNumber, List<WatchPosition> watches) {
+    public Attach(
+        int shard,
+        long attachId,
+        SessionNonce nonce,
+        long sessionId,
+        CommitReceipt receipt,
+        long lastDeliveryNumber,
+        List<WatchPosition> watches) {
       this(shard, attachId, nonce, sessionId, receipt, lastDeliveryNumber, watches, "");
     }
   }

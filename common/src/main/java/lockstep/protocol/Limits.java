@@ -70,7 +70,8 @@ public final class Limits {
   public static void requireClientName(String name) {
     if (name.length() > MAX_CLIENT_NAME_LENGTH) {
       throw new IllegalArgumentException(
-          "the name of a client has at most %d characters, not %d".formatted(MAX_CLIENT_NAME_LENGTH, name.length()));
+          "the name of a client has at most %d characters, not %d"
+              .formatted(MAX_CLIENT_NAME_LENGTH, name.length()));
     }
   }
 

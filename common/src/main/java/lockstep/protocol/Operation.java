@@ -414,9 +414,9 @@ public sealed interface Operation {
   record ReduceNotices(ObjectName channel, int count) implements ChannelOperation {}
 
   /**
-   * Makes {@code size} the size of the buffer, and drops no value. An unbuffered channel gets a fixed buffer. Result:
-   * {@link Result.Done}, or {@code FUNCTION_REJECTED} for a promise channel, and for a dropping or
-   * sliding buffer that has more values than that.
+   * Makes {@code size} the size of the buffer, and drops no value. An unbuffered channel gets a
+   * fixed buffer. Result: {@link Result.Done}, or {@code FUNCTION_REJECTED} for a promise channel,
+   * and for a dropping or sliding buffer that has more values than that.
    */
   @Tag(241)
   record SetBuffer(ObjectName channel, int size) implements ChannelOperation {

@@ -20,8 +20,8 @@ public sealed interface Result {
     } else if (this instanceof Watching watching) {
       return watching.value().length;
     } else if (this instanceof Peeked peeked) {
- return peeked.listing().countBytes();
-} else if (this instanceof Failed failed) {
+      return peeked.listing().countBytes();
+    } else if (this instanceof Failed failed) {
       byte[] exception = failed.exception();
       return failed.message().length() + (exception == null ? 0 : exception.length);
     } else if (this instanceof RejectedAfterRun rejected) {
@@ -149,7 +149,10 @@ public sealed interface Result {
   @Tag(210)
   record TopicOpened(TopicSettings settings) implements Result {}
 
-  /** Answers {@link Operation#isChannelRead a read} of a feed that has missed values of its partition. */
+  /**
+   * Answers {@link Operation#isChannelRead a read} of a feed that has missed values of its
+   * partition.
+   */
   @Tag(211)
   record Lagged(long missedCount) implements Result {}
 }

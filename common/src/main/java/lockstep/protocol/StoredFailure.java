@@ -1,10 +1,10 @@
 package lockstep.protocol;
 
-import lockstep.wire.WireWriter;
-import lockstep.wire.WireReader;
 import java.util.Arrays;
 import lockstep.wire.Codec;
 import lockstep.wire.MalformedDataException;
+import lockstep.wire.WireReader;
+import lockstep.wire.WireWriter;
 
 /**
  * The content of {@link Envelope#failure}. An abbreviated one has only its {@code attemptCount},
@@ -14,7 +14,8 @@ import lockstep.wire.MalformedDataException;
  * @param orderingKey the {@link Envelope#orderingKey} that a dead letter had, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record StoredFailure(String channelName, int attemptCount, byte[] error, byte[] orderingKey) {
+public record StoredFailure(
+    String channelName, int attemptCount, byte[] error, byte[] orderingKey) {
   /** The whole encoding in formats 1 to 3. The ordering key follows it. */
   private record Header(String channelName, int attemptCount, byte[] error) {}
 
@@ -24,11 +25,14 @@ public record StoredFailure(String channelName, int attemptCount, byte[] error, 
     this(channelName, attemptCount, error, new byte[0]);
   }
 
-
   public static StoredFailure decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     Header header = CODEC.read(reader);
-    return new StoredFailure(header.channelName, header.attemptCount, header.error, Arrays.copyOfRange(bytes, reader.getOffset(), bytes.length));
+    return new StoredFailure(
+        header.channelName,
+        header.attemptCount,
+        header.error,
+        Arrays.copyOfRange(bytes, reader.getOffset(), bytes.length));
   }
 
   /** Returns the abbreviated form of the failure in {@code bytes}, which may be malformed. */

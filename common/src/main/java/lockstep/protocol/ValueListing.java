@@ -1,7 +1,6 @@
 package lockstep.protocol;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +13,8 @@ public record ValueListing(List<Entry> entries) {
   public static final int MAX_BYTES = 1 << 20;
 
   /**
+   * One value.
+   *
    * @param value with its {@link Envelope}
    * @param ageMillis the time since it joined its queue
    * @param deliveryCount its deliveries so far, including a present one
@@ -66,7 +67,8 @@ public record ValueListing(List<Entry> entries) {
     while (merged.size() < Math.min(limit, entries.size() + other.entries.size())) {
       boolean isOwnNext =
           otherIndex == other.entries.size()
-              || (index < entries.size() && entries.get(index).ageMillis >= other.entries.get(otherIndex).ageMillis);
+              || (index < entries.size()
+                  && entries.get(index).ageMillis >= other.entries.get(otherIndex).ageMillis);
       merged.add(isOwnNext ? entries.get(index++) : other.entries.get(otherIndex++));
     }
     return new ValueListing(merged);

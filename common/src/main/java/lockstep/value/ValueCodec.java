@@ -1,11 +1,11 @@
 package lockstep.value;
 
-import lockstep.protocol.ObjectName;
-import lockstep.protocol.ObjectKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import lockstep.protocol.Limits;
+import lockstep.protocol.ObjectKind;
+import lockstep.protocol.ObjectName;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 

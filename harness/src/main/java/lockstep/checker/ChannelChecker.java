@@ -93,7 +93,7 @@ final class ChannelChecker {
       }
     }
     InspectionChecker.checkHistory(history, values, faults);
-return valuesByChannel.values();
+    return valuesByChannel.values();
   }
 
   private void checkDeliveries(ValueHistory value) {

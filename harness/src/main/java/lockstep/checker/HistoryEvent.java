@@ -1,9 +1,9 @@
 package lockstep.checker;
 
-import org.jspecify.annotations.Nullable;
-import lockstep.protocol.ValueState;
 import java.util.List;
+import lockstep.protocol.ValueState;
 import lockstep.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a history. A history may list its events in any order, so the files of several
@@ -121,15 +121,26 @@ public sealed interface HistoryEvent {
 
   /** A listing of at most {@code limit} values in {@code state} had {@code values}. */
   @Tag(240)
-  record Listed(int channel, long requestTime, long time, ValueState state, int limit, List<ListedValue> values) implements HistoryEvent {}
+  record Listed(
+      int channel,
+      long requestTime,
+      long time,
+      ValueState state,
+      int limit,
+      List<ListedValue> values)
+      implements HistoryEvent {}
 
   /** Recorded before a request that sets the size of a buffer. */
   @Tag(241)
   record ResizeRequested(int channel, long time, int size) implements HistoryEvent {}
 
-  /** The request of {@code requestTime} set the size of a buffer or, unless {@code isChange}, read it. */
+  /**
+   * The request of {@code requestTime} set the size of a buffer or, unless {@code isChange}, read
+   * it.
+   */
   @Tag(242)
-  record SizeConfirmed(int channel, long requestTime, long time, int size, boolean isChange) implements HistoryEvent {}
+  record SizeConfirmed(int channel, long requestTime, long time, int size, boolean isChange)
+      implements HistoryEvent {}
 
   /** An entry of a listing. {@code holder} is the name of a client. */
   record ListedValue(long value, @Nullable String holder) {

@@ -83,7 +83,8 @@ final class InspectionChecker {
     boolean isComplete = listing.values().size() < listing.limit();
     for (ValueHistory value : values) {
       for (Delivered delivery : value.deliveries) {
-        if (delivery.channel() != listing.channel() || !isHeldThroughout(value, delivery, listing)) {
+        if (delivery.channel() != listing.channel()
+            || !isHeldThroughout(value, delivery, listing)) {
           continue;
         }
         ListedValue entry = entries.get(delivery.value());

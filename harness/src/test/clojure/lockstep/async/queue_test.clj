@@ -170,7 +170,7 @@
                     :timeout-ms 600000
                     :on-failure (fn [value _ attempt] (swap! events conj [value attempt]))})))
     (is (= [[:bad 1] [:bad 2] [:bad 3] :good] @events))
-    (is (= [:bad {:error ["no route" {:earlier-count 2}] :attempts 3 :channel channel-name}]
+    (is (= [:bad {:error ["no route" {:earlier-count 2}] :attempts 3 :channel channel-name :key 7}]
            (describe-dead-letter dead-letters)))))
 
 (deftest last-error-outlasts-a-refused-move-and-its-consumer

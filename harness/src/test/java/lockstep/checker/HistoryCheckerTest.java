@@ -1,7 +1,5 @@
 package lockstep.checker;
 
-import lockstep.checker.HistoryEvent.ListedValue;
-import lockstep.protocol.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,12 +20,14 @@ import lockstep.checker.HistoryEvent.ClientFault;
 import lockstep.checker.HistoryEvent.Committed;
 import lockstep.checker.HistoryEvent.Delivered;
 import lockstep.checker.HistoryEvent.Invoked;
+import lockstep.checker.HistoryEvent.ListedValue;
 import lockstep.checker.HistoryEvent.NotApplied;
 import lockstep.checker.HistoryEvent.Quiesced;
 import lockstep.checker.HistoryEvent.Revoked;
 import lockstep.checker.HistoryEvent.Version;
 import lockstep.checker.HistoryEvent.WatchFinished;
 import lockstep.checker.HistoryEvent.WatchNotified;
+import lockstep.protocol.ValueState;
 import lockstep.wire.Codec;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package lockstep.admin;
 
-import lockstep.shard.inspection.MonitoredChannel;
 import java.util.List;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
@@ -8,6 +7,7 @@ import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ObjectName;
+import lockstep.shard.inspection.MonitoredChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,8 @@ public record NodeHealth(
     int clientCount,
     List<ObjectName> stuckKeys,
     ActivityCounters.Totals activity,
-    TopicHealth topics, List<MonitoredChannel> monitoredChannels) {
+    TopicHealth topics,
+    List<MonitoredChannel> monitoredChannels) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
 
   /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */

@@ -56,6 +56,6 @@ abstract class AdminCommand implements Callable<Integer> {
             .serializeNulls()
             .create();
     // Gson leaves some characters that a terminal acts on. JSON has the same escape sequences.
- return TerminalText.escapeControls(gson.toJson(report));
+    return TerminalText.escapeControls(gson.toJson(report));
   }
 }

@@ -1,6 +1,5 @@
 package lockstep.cli;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.cli.TerminalText.escapeControls;
 
@@ -8,15 +7,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.RankingReport;
 import lockstep.admin.client.ShardAdmin;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
-import lockstep.shard.channel.ChannelSummary;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -102,7 +100,13 @@ final class InspectCommand {
   @Command(name = "value", description = "Print the value of an atom or a ref.")
   static final class PrintValue extends Subject {
     /** {@code value} and {@code metadata} are as Clojure prints them. */
-    private record Description(String name, String kind, long byteCount, boolean hasValidator, @Nullable String metadata, String value) {}
+    private record Description(
+        String name,
+        String kind,
+        long byteCount,
+        boolean hasValidator,
+        @Nullable String metadata,
+        String value) {}
 
     @Parameters(paramLabel = "NAME", description = "Name of an atom or a ref.")
     String name = "";
@@ -120,8 +124,14 @@ final class InspectCommand {
       byte[] metadata = object.metadata();
       output.println(
           isJson
-              ? formatJson(new Description(name, object.kind().name().toLowerCase(Locale.ROOT), object.value().length,
-                  object.validator() != null, metadata == null ? null : ValuePrinter.formatValue(metadata), value))
+              ? formatJson(
+                  new Description(
+                      name,
+                      object.kind().name().toLowerCase(Locale.ROOT),
+                      object.value().length,
+                      object.validator() != null,
+                      metadata == null ? null : ValuePrinter.formatValue(metadata),
+                      value))
               : escapeControls(value));
     }
   }

@@ -1,14 +1,14 @@
 package lockstep.cli;
 
-import lockstep.handle.OrderingKeyDecoder;
-import lockstep.protocol.Envelope;
-import java.util.function.Supplier;
 import clojure.lang.MultiFn;
 import clojure.lang.RT;
 import clojure.lang.Symbol;
 import java.util.Comparator;
+import java.util.function.Supplier;
 import lockstep.function.StoredComparator;
 import lockstep.handle.HandlePrinter;
+import lockstep.handle.OrderingKeyDecoder;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.value.CodeResolver;

@@ -1,9 +1,8 @@
 package lockstep.monitoring;
 
-import java.util.ArrayList;
-import lockstep.shard.inspection.MonitoredChannel;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +12,7 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.RankingReport;
 import lockstep.admin.client.StatusReport;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.shard.inspection.MonitoredChannel;
 import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ record PageData(
     Map<Integer, Resources> resources,
     RankingReport rankings,
     long rankedShardCount,
-    List<TopicSummary> topics, List<MonitoredChannel> monitoredChannels,
+    List<TopicSummary> topics,
+    List<MonitoredChannel> monitoredChannels,
     List<RateHistory.Sample> history) {
   private static final int RANKING_LENGTH = 10;
 
@@ -46,11 +47,11 @@ record PageData(
       List<AdminReply.Ranked> rankings,
       List<RateHistory.Sample> history) {
     Map<Integer, Resources> resources = new TreeMap<>();
-List<MonitoredChannel> monitoredChannels = new ArrayList<>();
+    List<MonitoredChannel> monitoredChannels = new ArrayList<>();
     for (AdminReply.NodeStatus answer : status.nodeStatuses().values()) {
       NodeHealth health = answer.health();
       if (health != null) {
-monitoredChannels.addAll(health.monitoredChannels());
+        monitoredChannels.addAll(health.monitoredChannels());
         resources.put(
             answer.nodeId(),
             new Resources(
@@ -76,7 +77,8 @@ monitoredChannels.addAll(health.monitoredChannels());
         RankingReport.create(
             rankings.stream().map(AdminReply.Ranked::rankings).toList(), RANKING_LENGTH),
         rankings.stream().flatMap(reply -> reply.shards().stream()).distinct().count(),
-        status.listTopics(), MonitoredChannel.mergeParts(monitoredChannels),
+        status.listTopics(),
+        MonitoredChannel.mergeParts(monitoredChannels),
         history);
   }
 

@@ -1,6 +1,5 @@
 package lockstep.monitoring;
 
-import lockstep.shard.inspection.MonitoredChannel;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -35,10 +34,14 @@ import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.inspection.MonitoredChannel;
 import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
-/** One scrape of a node. Labels name no object but topics, their subscriptions and monitored channels. */
+/**
+ * One scrape of a node. Labels name no object but topics, their subscriptions and monitored
+ * channels.
+ */
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
@@ -81,7 +84,7 @@ final class PrometheusMetrics {
       scrape.addResources(view);
       scrape.addTopics(view.health().topics());
       scrape.addMonitoredChannels(view.health().monitoredChannels());
-scrape.addActivity(view);
+      scrape.addActivity(view);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -253,15 +256,27 @@ scrape.addActivity(view);
 
   private void addMonitoredChannels(List<MonitoredChannel> channels) {
     String prefix = PREFIX + "monitored_channel_";
-    GaugeSnapshot.Builder values = GaugeSnapshot.builder().name(prefix + "values").help("Unacknowledged values on the shards led here.");
-    GaugeSnapshot.Builder ages = GaugeSnapshot.builder().name(prefix + "oldest_age_seconds").help("Time since the oldest such value on the shards led here joined its queue.");
-    GaugeSnapshot.Builder takers = GaugeSnapshot.builder().name(prefix + "takers").help("Clients that wait on a take or hold a value.");
+    GaugeSnapshot.Builder values =
+        GaugeSnapshot.builder()
+            .name(prefix + "values")
+            .help("Unacknowledged values on the shards led here.");
+    GaugeSnapshot.Builder ages =
+        GaugeSnapshot.builder()
+            .name(prefix + "oldest_age_seconds")
+            .help("Time since the oldest such value on the shards led here joined its queue.");
+    GaugeSnapshot.Builder takers =
+        GaugeSnapshot.builder()
+            .name(prefix + "takers")
+            .help("Clients that wait on a take or hold a value.");
     for (MonitoredChannel channel : channels) {
       Labels labels = Labels.of("channel", channel.name(), "kind", channel.kind());
-      values.dataPoint(createPoint(labels.add("state", "buffered"), (double) channel.bufferedCount()));
-      values.dataPoint(createPoint(labels.add("state", "delayed"), (double) channel.delayedCount()));
+      values.dataPoint(
+          createPoint(labels.add("state", "buffered"), (double) channel.bufferedCount()));
+      values.dataPoint(
+          createPoint(labels.add("state", "delayed"), (double) channel.delayedCount()));
       values.dataPoint(createPoint(labels.add("state", "held"), (double) channel.heldCount()));
-      ages.dataPoint(createPoint(labels.add("state", "buffered"), channel.oldestBufferedAgeMs() / 1000.0));
+      ages.dataPoint(
+          createPoint(labels.add("state", "buffered"), channel.oldestBufferedAgeMs() / 1000.0));
       ages.dataPoint(createPoint(labels.add("state", "held"), channel.oldestHeldAgeMs() / 1000.0));
       takers.dataPoint(createPoint(labels, channel.takerCount()));
     }

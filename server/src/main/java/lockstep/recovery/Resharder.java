@@ -1,7 +1,5 @@
 package lockstep.recovery;
 
-import lockstep.shard.state.BackupResolver;
-import lockstep.shard.state.ShardState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelImporter;
 import lockstep.shard.object.ObjectSummary;
 import lockstep.shard.object.ObjectWrite;
+import lockstep.shard.state.BackupResolver;
+import lockstep.shard.state.ShardState;
 import lockstep.shard.topic.TopicImporter;
 
 /**

@@ -10,9 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import lockstep.shard.machine.ShardStateMachineFactory;
-
 import lockstep.recovery.Resharder.SegmentLocation;
+import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.topic.TopicTable;
 import lockstep.storage.TopicBlock;

@@ -57,7 +57,10 @@ public record ServerConfiguration(
             createIntParser(1, 128),
             Math.min(coreCount, MAX_DEFAULT_EVENT_LOOP_COUNT)),
         parseNodeOptions(file, Runtime.getRuntime().maxMemory()),
-        new ShardOptions(parseTimeouts(file)).withMonitoredChannels(file.getValue(Setting.MONITORED_CHANNELS, ValueParsers::parseNamePatterns, List.of())),
+        new ShardOptions(parseTimeouts(file))
+            .withMonitoredChannels(
+                file.getValue(
+                    Setting.MONITORED_CHANNELS, ValueParsers::parseNamePatterns, List.of())),
         parseSandboxLimits(file));
   }
 

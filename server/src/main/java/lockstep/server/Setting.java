@@ -18,8 +18,9 @@ public enum Setting {
   HTTP_ADDRESS,
 
   /**
-   * Gives the listed channels and subscriptions metrics of their own. Empty, because each name adds six time
-   * series and shows in them. List those that need an alert. See journal/finding-and-repairing.md.
+   * Gives the listed channels and subscriptions metrics of their own. Empty, because each name adds
+   * six time series and shows in them. List those that need an alert. See
+   * journal/finding-and-repairing.md.
    */
   MONITORED_CHANNELS,
 

@@ -1,13 +1,13 @@
 package lockstep.server;
 
-import lockstep.protocol.ObjectName;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import lockstep.protocol.ObjectName;
 
 /** Parsers of configuration values. The message of each error says what is expected. */
 public final class ValueParsers {
@@ -76,10 +76,15 @@ public final class ValueParsers {
 
   /** Parses object names, and prefixes that end in {@code *}, separated by commas. */
   static List<String> parseNamePatterns(String text) {
-    List<String> patterns = Stream.of(text.split(",")).map(String::strip).filter(pattern -> !pattern.isEmpty()).toList();
+    List<String> patterns =
+        Stream.of(text.split(","))
+            .map(String::strip)
+            .filter(pattern -> !pattern.isEmpty())
+            .toList();
     for (String pattern : patterns) {
       if (pattern.lastIndexOf('*', pattern.length() - 2) >= 0) {
-        throw new IllegalArgumentException("expected names separated by commas, each with * at most at its end");
+        throw new IllegalArgumentException(
+            "expected names separated by commas, each with * at most at its end");
       }
       var unused = ObjectName.of(pattern);
     }

@@ -1,12 +1,12 @@
 package lockstep.shard;
 
-import java.util.function.Consumer;
-import lockstep.protocol.Result;
-import lockstep.protocol.Operation;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;

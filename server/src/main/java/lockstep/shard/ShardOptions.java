@@ -15,13 +15,19 @@ import lockstep.time.Timeouts;
  *     replicas of their homes have them
  */
 public record ShardOptions(
-    Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout, List<String> monitoredChannels, int retainedReturnBytes) {
- private static final int DEFAULT_MAX_BATCH_SIZE = 1024;
+    Timeouts timeouts,
+    int maxBatchSize,
+    TopicLayout topicLayout,
+    List<String> monitoredChannels,
+    int retainedReturnBytes) {
+  private static final int DEFAULT_MAX_BATCH_SIZE = 1024;
   private static final int DEFAULT_RETAINED_RETURN_BYTES = 512 << 10;
 
   public static final ShardOptions DEFAULTS = new ShardOptions(Timeouts.DEFAULTS);
 
-  public ShardOptions(Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout, int retainedReturnBytes) { this(timeouts, maxBatchSize, topicLayout, List.of(), retainedReturnBytes);
+  public ShardOptions(
+      Timeouts timeouts, int maxBatchSize, TopicLayout topicLayout, int retainedReturnBytes) {
+    this(timeouts, maxBatchSize, topicLayout, List.of(), retainedReturnBytes);
   }
 
   public ShardOptions(Timeouts timeouts) {

@@ -1,9 +1,5 @@
 package lockstep.cli;
 
-import lockstep.client.channel.TopicOptions;
-import lockstep.client.channel.RemoteTopic;
-import lockstep.handle.PutOptions;
-import lockstep.client.ClientOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clojure.java.api.Clojure;
@@ -18,8 +14,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
+import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
+import lockstep.client.channel.TopicOptions;
+import lockstep.handle.PutOptions;
 import lockstep.local.JavaExecutable;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.StuckKeys;
@@ -92,7 +92,8 @@ class InspectCommandTest {
       assertThat(runCommand(cluster, "inspect", "value", "drive\u001b[2J\n").output())
           .isEqualTo("[{:a #{1}} \"\\u001b\" #lockstep/atom \"driver/10\"]\n");
       assertThat(runCommand(cluster, "inspect", "value", "driver/11", "--json").output())
-          .matches("\\{.name.:.driver/11.,.kind.:.atom.,.byte_count.:\\d,.has_validator.:false,.metadata.:null,.value.:.1.}\n");
+          .matches(
+              "\\{.name.:.driver/11.,.kind.:.atom.,.byte_count.:\\d,.has_validator.:false,.metadata.:null,.value.:.1.}\n");
       runCommand(cluster, "inspect", "value", "absent")
           .assertFailure(1, "there is no atom or ref absent");
       runCommand(cluster, "inspect", "list", "--limit", 0).assertFailure(2, "--limit 0");
@@ -105,28 +106,42 @@ class InspectCommandTest {
     try (TestCluster cluster = TestCluster.start();
         LockstepClient client = LockstepClient.connect(cluster.getServerList(), options)) {
       RemoteChannel<String> channel =
-          client.getChannels().openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+          client
+              .getChannels()
+              .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
       channel.put("hung\u001b", PutOptions.DEFAULTS.withKey(List.of("parcel", 7)));
       channel.put("waiting");
       channel.put("later", PutOptions.DEFAULTS.withDelay(Duration.ofDays(1)));
       channel.take();
 
-      assertThat(runCommand(cluster, "inspect", "channel", "tasks", "--values").requireOutput().replaceAll("[0-9.]+ s ", "").replaceAll(" +", " ").lines())
+      assertThat(
+              runCommand(cluster, "inspect", "channel", "tasks", "--values")
+                  .requireOutput()
+                  .replaceAll("[0-9.]+ s ", "")
+                  .replaceAll(" +", " ")
+                  .lines())
           .containsExactly(
               "STATE AGE ATTEMPTS HOLDER KEY VALUE",
               "held 1 billing\\u001b[2J\\u009b [\"parcel\" 7] \"hung\\u001b\"",
               "buffered 0 - - \"waiting\"",
               "delayed 0 - - \"later\"");
-      assertThat(runCommand(cluster, "inspect", "channel", "tasks").output()).contains("billing\\u001b[2J");
-      CommandOutcome held = runCommand(cluster, "inspect", "channel", "tasks", "--values", "--state", "HELD", "--json");
+      assertThat(runCommand(cluster, "inspect", "channel", "tasks").output())
+          .contains("billing\\u001b[2J");
+      CommandOutcome held =
+          runCommand(
+              cluster, "inspect", "channel", "tasks", "--values", "--state", "HELD", "--json");
       assertThat(held.output()).doesNotContain("\u001b", "\u009b");
       assertThat(held.parseJson().getAsJsonArray("values"))
           .extracting(row -> row.getAsJsonObject().get("holder").getAsString())
           .containsExactly(options.name());
-      runCommand(cluster, "inspect", "channel", "tasks", "--limit", 1).assertFailure(2, "need --values");
-      runCommand(cluster, "inspect", "channel", "tasks", "--values", "--state", "stuck").assertFailure(2, "not stuck");
-      runCommand(cluster, "inspect", "channel", "tasks", "--values", "--limit", 1001).assertFailure(2, "not 1001");
-      runCommand(cluster, "inspect", "channel", "absent", "--values").assertFailure(1, "there is no channel absent");
+      runCommand(cluster, "inspect", "channel", "tasks", "--limit", 1)
+          .assertFailure(2, "need --values");
+      runCommand(cluster, "inspect", "channel", "tasks", "--values", "--state", "stuck")
+          .assertFailure(2, "not stuck");
+      runCommand(cluster, "inspect", "channel", "tasks", "--values", "--limit", 1001)
+          .assertFailure(2, "not 1001");
+      runCommand(cluster, "inspect", "channel", "absent", "--values")
+          .assertFailure(1, "there is no channel absent");
     }
   }
 
@@ -136,14 +151,31 @@ class InspectCommandTest {
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteTopic<String> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
       topic.subscribe("billing");
-      IntStream.range(0, 30).forEach(index -> topic.put((10 + index) + "x".repeat(30_000), PutOptions.DEFAULTS.withKey(1)));
+      IntStream.range(0, 30)
+          .forEach(
+              index ->
+                  topic.put((10 + index) + "x".repeat(30_000), PutOptions.DEFAULTS.withKey(1)));
 
-      JsonObject listing = runCommand(cluster, "inspect", "channel", "events", "--subscription", "billing", "--values", "--json").parseJson();
+      JsonObject listing =
+          runCommand(
+                  cluster,
+                  "inspect",
+                  "channel",
+                  "events",
+                  "--subscription",
+                  "billing",
+                  "--values",
+                  "--json")
+              .parseJson();
       assertThat(listing.getAsJsonArray("values"))
-          .extracting(row -> Integer.valueOf(row.getAsJsonObject().get("value").getAsString().substring(1, 3)))
+          .extracting(
+              row ->
+                  Integer.valueOf(row.getAsJsonObject().get("value").getAsString().substring(1, 3)))
           .isEqualTo(IntStream.range(10, 30).boxed().toList());
-      runCommand(cluster, "inspect", "channel", "events", "--subscription", "absent", "--values").assertFailure(1, "there is no subscription absent");
-      runCommand(cluster, "inspect", "channel", "absent", "--subscription", "billing", "--values").assertFailure(1, "of a topic absent");
+      runCommand(cluster, "inspect", "channel", "events", "--subscription", "absent", "--values")
+          .assertFailure(1, "there is no subscription absent");
+      runCommand(cluster, "inspect", "channel", "absent", "--subscription", "billing", "--values")
+          .assertFailure(1, "of a topic absent");
     }
   }
 

@@ -1,8 +1,5 @@
 package lockstep.monitoring;
 
-import java.util.stream.LongStream;
-import lockstep.client.channel.TopicOptions;
-import lockstep.client.channel.RemoteTopic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
@@ -29,6 +27,8 @@ import lockstep.admin.client.NodeAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
+import lockstep.client.channel.TopicOptions;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.local.FileTrees;
 import lockstep.protocol.ChannelBuffer;
@@ -81,10 +81,17 @@ class HttpPortTest {
   }
 
   @Test
-  void exportsMetricsWithoutObjectNames() throws Exception { try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp().setProperty("monitored-channels", "listed"));
+  void exportsMetricsWithoutObjectNames() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .enableHttp()
+                        .setProperty("monitored-channels", "listed"));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       client.getChannels().openChannel("listed", null);
-client.atom("secret-name").create(1L);
+      client.atom("secret-name").create(1L);
       client.atom("secret-name").getValue();
       RemoteChannel<Long> channel =
           client
@@ -130,7 +137,13 @@ client.atom("secret-name").create(1L);
   @Test
   void reportsTheListedChannelsAndSubscriptions() throws Exception {
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
-    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp().setProperty("monitored-channels", " tasks/* ,events/billing, absent,"));
+    try (TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .enableHttp()
+                        .setProperty("monitored-channels", " tasks/* ,events/billing, absent,"));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteChannel<Long> tasks = client.getChannels().openChannel("tasks/\"a\"\n", buffer);
       List.of(1L, 2L, 3L).forEach(tasks::put);
@@ -142,17 +155,21 @@ client.atom("secret-name").create(1L);
       Address address = cluster.findHttpAddress(0);
 
       String channelLabels = "{channel=\"tasks/\\\"a\\\"\\n\",kind=\"channel\"";
-      assertThat(fetch(address, "/metrics").lines().filter(line -> line.matches("lockstep_monitored_channel_(values|takers).*")))
+      assertThat(
+              fetch(address, "/metrics")
+                  .lines()
+                  .filter(line -> line.matches("lockstep_monitored_channel_(values|takers).*")))
           .filteredOn(line -> !line.endsWith(" 0.0"))
           .containsExactlyInAnyOrder(
               "lockstep_monitored_channel_values" + channelLabels + ",state=\"buffered\"} 2.0",
               "lockstep_monitored_channel_values" + channelLabels + ",state=\"held\"} 1.0",
               "lockstep_monitored_channel_takers" + channelLabels + "} 1.0",
               "lockstep_monitored_channel_values{channel=\"events/billing\",kind=\"subscription\",state=\"buffered\"} 20.0");
-      
+
       awaitText(address, "/metrics", "oldest_age_seconds" + channelLabels + ",state=\"held\"} ");
       assertThat(fetch(address, "/status.json"))
-          .contains("\"monitored_channels\":[{\"name\":\"events/billing\",\"kind\":\"subscription\",\"buffered_count\":20,");
+          .contains(
+              "\"monitored_channels\":[{\"name\":\"events/billing\",\"kind\":\"subscription\",\"buffered_count\":20,");
     }
   }
 

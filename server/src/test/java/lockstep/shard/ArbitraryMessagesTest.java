@@ -287,8 +287,8 @@ class ArbitraryMessagesTest {
       if (generator != null) {
         return generator.get();
       } else if (raw == String.class) {
- return choose(List.of("", "name", "x".repeat(200)));
-} else if (raw.isEnum()) {
+        return choose(List.of("", "name", "x".repeat(200)));
+      } else if (raw.isEnum()) {
         return choose(List.of(raw.getEnumConstants()));
       } else if (raw.isSealed()) {
         return generateComponent(choose(List.of(raw.getPermittedSubclasses())), shard);

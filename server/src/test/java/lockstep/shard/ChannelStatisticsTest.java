@@ -1,20 +1,20 @@
 package lockstep.shard;
 
-import lockstep.shard.inspection.ShardReport;
-import lockstep.shard.inspection.ShardQuery;
-import lockstep.shard.inspection.MonitoredChannel;
-import java.util.stream.IntStream;
-import lockstep.protocol.ValueListing;
-import lockstep.protocol.ValueState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
+import lockstep.shard.inspection.MonitoredChannel;
+import lockstep.shard.inspection.ShardQuery;
+import lockstep.shard.inspection.ShardReport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,21 +56,29 @@ class ChannelStatisticsTest {
     client.connection.freeze();
     fixture.failOver(0);
 
-    ValueListing.Entry after = ((Result.Peeked) fixture.connect(0).call(peek)).listing().entries().get(0);
+    ValueListing.Entry after =
+        ((Result.Peeked) fixture.connect(0).call(peek)).listing().entries().get(0);
     assertThat(after.holder()).isEqualTo(before.holder());
     assertThat(after.ageMillis()).isBetween(55_000L, 65_000L);
   }
 
   private List<MonitoredChannel> measureChannels(ShardFixture monitored) {
-    return ((ShardReport.Monitored) monitored.shards.get(0).leader.inspect(new ShardQuery.MeasureMonitored()).get()).channels();
+    return ((ShardReport.Monitored)
+            monitored.shards.get(0).leader.inspect(new ShardQuery.MeasureMonitored()).get())
+        .channels();
   }
 
   @Test
   void monitorReportsPresentAgesAndBoundsItsChannels() {
-    ShardFixture monitored = new ShardFixture(1, ShardOptions.DEFAULTS.withMonitoredChannels(List.of("reply/*", "idle")));
+    ShardFixture monitored =
+        new ShardFixture(
+            1, ShardOptions.DEFAULTS.withMonitoredChannels(List.of("reply/*", "idle")));
     TestClient worker = monitored.connect(0);
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 8);
-    IntStream.range(0, 300).forEach(index -> worker.call(new Operation.CreateChannel(ObjectName.of("reply/" + index), buffer)));
+    IntStream.range(0, 300)
+        .forEach(
+            index ->
+                worker.call(new Operation.CreateChannel(ObjectName.of("reply/" + index), buffer)));
     worker.call(new Operation.CreateChannel(ObjectName.of("idle"), buffer));
     ObjectName busy = ObjectName.of("reply/299");
     monitored.advanceTime(Duration.ofSeconds(1));

@@ -188,7 +188,9 @@ final class TestClient {
             nonce,
             sessionId,
             CommitReceipt.NONE,
-            lastDeliveryNumber, listWatchPositions(), "client " + nonce.low()));
+            lastDeliveryNumber,
+            listWatchPositions(),
+            "client " + nonce.low()));
   }
 
   void confirmEvents() {

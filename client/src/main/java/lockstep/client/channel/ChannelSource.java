@@ -1,8 +1,8 @@
 package lockstep.client.channel;
 
-import lockstep.client.channel.queue.ChannelQueue;
 import java.util.List;
 import java.util.Objects;
+import lockstep.client.channel.queue.ChannelQueue;
 import lockstep.client.core.ConsumerWindow;
 import lockstep.client.core.WindowHandler;
 import lockstep.client.runtime.ClientRuntime;
@@ -34,7 +34,11 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
 
   @Override
   public Delivery<T> createDelivery(TakeOutcome.Taken taken, byte @Nullable [] failure) {
-    return Deliveries.createDelivery(source, taken, failure == null ? null : DeliveryFailure.addOrderingKey(failure, taken.delivered()), /* isHandled= */ true);
+    return Deliveries.createDelivery(
+        source,
+        taken,
+        failure == null ? null : DeliveryFailure.addOrderingKey(failure, taken.delivered()),
+        /* isHandled= */ true);
   }
 
   @Override
@@ -79,7 +83,8 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
     byte[] targetFailure =
         Handles.isSameCluster(source.getStore(), target.getStore())
             ? keyedFailure
-            : DeliveryFailure.convertFailure(keyedFailure, source.channels.runtime, target.channels.runtime);
+            : DeliveryFailure.convertFailure(
+                keyedFailure, source.channels.runtime, target.channels.runtime);
     byte[] letter = Envelope.replaceFailure(Envelope.unwrapValue(delivered.value()), targetFailure);
     boolean isAtomic = target.channels.equals(source.channels);
     if (!(isAtomic

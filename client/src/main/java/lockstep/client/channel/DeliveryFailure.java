@@ -16,17 +16,21 @@ import org.jspecify.annotations.Nullable;
  * @param channelName the channel that it was consuming
  * @param attemptCount the attempts that failed
  * @param error a copy of the last exception
- * @param key the ordering key that the value was put with, as in {@link PeekedValue#getKey}, or null
+ * @param key the ordering key that the value was put with, as in {@link PeekedValue#getKey}, or
+ *     null
  */
-public record DeliveryFailure(String channelName, int attemptCount, Throwable error, @Nullable Object key) {
- private static final int MAX_ERROR_BYTES = 32 << 10;
+public record DeliveryFailure(
+    String channelName, int attemptCount, Throwable error, @Nullable Object key) {
+  private static final int MAX_ERROR_BYTES = 32 << 10;
   private static final int MAX_SUMMARY_LENGTH = 1024;
 
   public DeliveryFailure(String channelName, int attemptCount, Throwable error) {
     this(channelName, attemptCount, error, null);
   }
 
-  /** Returns {@code failure} with the key of {@code delivered}, which may be a dead letter itself. */
+  /**
+   * Returns {@code failure} with the key of {@code delivered}, which may be a dead letter itself.
+   */
   static byte[] addOrderingKey(byte[] failure, DeliveredValue delivered) {
     Envelope envelope = Envelope.parse(delivered.value());
     byte[] key = envelope.orderingKey();
@@ -50,7 +54,9 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
     } catch (RuntimeException e) {
       return converted;
     }
-    return StoredFailure.decode(converted).withOrderingKey(StoredFailure.decode(failure).orderingKey()).encode();
+    return StoredFailure.decode(converted)
+        .withOrderingKey(StoredFailure.decode(failure).orderingKey())
+        .encode();
   }
 
   /** Returns the encoded failure that is stored with {@code delivered}, or null. */
@@ -62,8 +68,12 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
   static DeliveryFailure decode(byte[] bytes, ClientRuntime runtime) {
     StoredFailure stored = StoredFailure.decode(bytes);
     Throwable error = (Throwable) Objects.requireNonNull(runtime.decodeValue(stored.error()));
-    return new DeliveryFailure(stored.channelName(), stored.attemptCount(), error, stored.orderingKey().length == 0 ? null : runtime.decodeOrderingKey(stored.orderingKey()));
-}
+    return new DeliveryFailure(
+        stored.channelName(),
+        stored.attemptCount(),
+        error,
+        stored.orderingKey().length == 0 ? null : runtime.decodeOrderingKey(stored.orderingKey()));
+  }
 
   /**
    * Returns {@code bytes}, or a complete failure if the shard of {@code channel} abbreviated it.
@@ -96,7 +106,7 @@ public record DeliveryFailure(String channelName, int attemptCount, Throwable er
   }
 
   /** Omits the key. */
-byte[] encode(ClientRuntime runtime) {
+  byte[] encode(ClientRuntime runtime) {
     return new StoredFailure(channelName, attemptCount, encodeError(runtime)).encode();
   }
 

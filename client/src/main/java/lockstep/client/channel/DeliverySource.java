@@ -1,10 +1,10 @@
 package lockstep.client.channel;
 
-import lockstep.protocol.Operation;
 import lockstep.client.core.ConsumerWindow;
 import lockstep.client.core.WindowHandler;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.Operation;
 import org.jspecify.annotations.Nullable;
 
 /** What a consumer needs of the object that it consumes. {@code toString} names that object. */
@@ -22,7 +22,9 @@ public interface DeliverySource<T> {
    */
   Delivery<T> createDelivery(TakeOutcome.Taken taken, byte @Nullable [] failure);
 
-  /** Returns an operation without effect that ends in {@code Result.Closed} if the source is closed. */
+  /**
+   * Returns an operation without effect that ends in {@code Result.Closed} if the source is closed.
+   */
   Operation createCloseCheck();
 
   /** Returns an encoded {@link DeliveryFailure} of this source. */

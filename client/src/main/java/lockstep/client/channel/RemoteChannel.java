@@ -1,6 +1,5 @@
 package lockstep.client.channel;
 
-import lockstep.protocol.ValueState;
 import clojure.lang.IFn;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +35,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.TimeToLive;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
+import lockstep.protocol.ValueState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,8 +237,12 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return peekValues(state, limit, values -> values);
   }
 
-  /** As {@link #peekValues(ValueState, int)}, with a {@code converter} as in {@link #readStatistics}. */
-  public <R> R peekValues(ValueState state, int limit, Function<List<PeekedValue<T>>, R> converter) {
+  /**
+   * As {@link #peekValues(ValueState, int)}, with a {@code converter} as in {@link
+   * #readStatistics}.
+   */
+  public <R> R peekValues(
+      ValueState state, int limit, Function<List<PeekedValue<T>>, R> converter) {
     return execute(
         new Operation.PeekValues(name, Objects.requireNonNull(state, "state"), limit),
         "listing the values of ",
@@ -247,9 +251,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
             throw new LaggedException("listing the values of " + this, lagged.missedCount());
           }
           return converter.apply(
-              ((Result.Peeked) result).listing().entries().stream()
-                  .map(entry -> new PeekedValue<T>(entry, channels.runtime))
-                  .toList());
+              ((Result.Peeked) result)
+                  .listing().entries().stream()
+                      .map(entry -> new PeekedValue<T>(entry, channels.runtime))
+                      .toList());
         });
   }
 
@@ -258,8 +263,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
    * their order as far as there is room. An unbuffered channel gets a fixed buffer.
    *
    * @throws IllegalArgumentException unless {@code size} is positive
-   * @throws LockstepException {@code FUNCTION_REJECTED} for a promise channel or a subscription, and for a
-   *     dropping or sliding buffer that has more than {@code size} values
+   * @throws LockstepException {@code FUNCTION_REJECTED} for a promise channel or a subscription,
+   *     and for a dropping or sliding buffer that has more than {@code size} values
    */
   public void setBufferSize(int size) {
     execute(new Operation.SetBuffer(name, size), "setting the buffer of ", Delivery::ignoreResult);

@@ -1,6 +1,5 @@
 package lockstep.client.consumer;
 
-import lockstep.protocol.FailureKind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -28,6 +27,7 @@ import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -282,8 +282,8 @@ public final class RunningConsumer implements ChannelConsumer {
     if (isIdle && isWindowClosed) {
       end();
     } else if (isIdle && isDrained && concurrency > 0 && !isStopping) {
- checkDeletion();
- stop();
+      checkDeletion();
+      stop();
     } else if (isStopping && runningCount == 0 && !isEndScheduled) {
       isEndScheduled = true;
       runtime.getCore().schedule(CANCELLATION_TIMEOUT_NANOS, this::endUnlessSettling);
@@ -294,11 +294,18 @@ public final class RunningConsumer implements ChannelConsumer {
   /** A source that has ended, and is not closed, was deleted. It may have been created again. */
   private void checkDeletion() {
     settlingCount++;
-    runtime.getCore().submit(source.createCloseCheck(), null, runtime.getTimeoutNanos(),
+    runtime
+        .getCore()
+        .submit(
+            source.createCloseCheck(),
+            null,
+            runtime.getTimeoutNanos(),
             new ResultHandler() {
               @Override
               public void handleResult(Result result) {
-                if (result instanceof Result.Done || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND)) {
+                if (result instanceof Result.Done
+                    || (result instanceof Result.Failed failed
+                        && failed.kind() == FailureKind.NOT_FOUND)) {
                   executor.execute(RunningConsumer.this::reportDeletion);
                 } else {
                   handleSettled();

@@ -1,6 +1,5 @@
 package lockstep.client.core;
 
-import lockstep.protocol.ValueListing;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
+import lockstep.protocol.ValueListing;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an operation on the handle of a topic or a subscription, by one request per partition. */
@@ -21,13 +21,13 @@ final class FanOut implements Cancellable {
   private final List<Cancellable> requests = new ArrayList<>();
   private final ResultHandler handler;
   private final boolean isRead;
- private final Operation.@Nullable PeekValues peek;
+  private final Operation.@Nullable PeekValues peek;
 
   // Guarded by this object's monitor, because a closed client answers on the calling thread.
   private int pendingCount;
   private ChannelStatistics statistics = new ChannelStatistics(0, 0, 0, 0, 0);
   private ValueListing listing = ValueListing.EMPTY;
-private long missedCount;
+  private long missedCount;
   private @Nullable Result refusal;
   private @Nullable RequestFailure failure;
   private boolean mayHaveEffect;
@@ -39,7 +39,7 @@ private long missedCount;
       ResultHandler handler) {
     this.handler = handler;
     isRead = operation.isChannelRead();
- peek = operation instanceof Operation.PeekValues values ? values : null;
+    peek = operation instanceof Operation.PeekValues values ? values : null;
     TopicName name = requireNonNull(TopicName.parse(operation.channel()));
     List<ObjectName> parts =
         name.kind() == TopicName.Kind.TOPIC ? name.listPartitions() : name.listFeeds();
@@ -63,7 +63,8 @@ private long missedCount;
       TopicName.Kind kind = TopicName.findKind(use.channel());
       return kind == TopicName.Kind.TOPIC || kind == TopicName.Kind.SUBSCRIPTION;
     }
-    return operation.isChannelRead() && TopicName.isSubscription(((Operation.ChannelOperation) operation).channel());
+    return operation.isChannelRead()
+        && TopicName.isSubscription(((Operation.ChannelOperation) operation).channel());
   }
 
   @Override
@@ -89,8 +90,8 @@ private long missedCount;
     if (result instanceof Result.Statistics part) {
       statistics = statistics.addStatistics(part.statistics());
     } else if (result instanceof Result.Peeked part) {
- listing = listing.mergeListing(part.listing(), requireNonNull(peek).limit());
-} else if (result instanceof Result.Lagged lagged) {
+      listing = listing.mergeListing(part.listing(), requireNonNull(peek).limit());
+    } else if (result instanceof Result.Lagged lagged) {
       missedCount += lagged.missedCount();
     } else if (result instanceof Result.Failed) {
       refusal = result;
@@ -118,8 +119,8 @@ private long missedCount;
       handler.handleFailure(
           mayHaveEffect ? createPartialFailure(failure) : removeResolution(failure));
     } else if (peek != null) {
- handler.handleResult(new Result.Peeked(listing));
-} else {
+      handler.handleResult(new Result.Peeked(listing));
+    } else {
       handler.handleResult(isRead ? new Result.Statistics(statistics) : new Result.Done());
     }
   }

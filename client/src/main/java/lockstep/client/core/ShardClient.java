@@ -149,7 +149,8 @@ final class ShardClient implements ClientSession.Transport {
             sessionId,
             attachReceipt,
             getSession().takers.getLastDeliveryNumber(),
-            getSession().watches.listPositions(), commands.clientName));
+            getSession().watches.listPositions(),
+            commands.clientName));
   }
 
   @Override

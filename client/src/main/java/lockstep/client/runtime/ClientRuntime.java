@@ -1,6 +1,5 @@
 package lockstep.client.runtime;
 
-import lockstep.handle.OrderingKeyDecoder;
 import clojure.lang.Util;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,6 +18,7 @@ import lockstep.handle.ErrorType;
 import lockstep.handle.ForbiddenException;
 import lockstep.handle.LaggedException;
 import lockstep.handle.LockstepException;
+import lockstep.handle.OrderingKeyDecoder;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;

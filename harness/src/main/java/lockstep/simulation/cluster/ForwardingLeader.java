@@ -1,12 +1,12 @@
 package lockstep.simulation.cluster;
 
-import java.util.function.Consumer;
-import lockstep.protocol.Result;
-import lockstep.protocol.Operation;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LinkInput;
 import lockstep.shard.LinkMessage;
@@ -76,11 +76,11 @@ public abstract class ForwardingLeader implements ShardLeader {
   }
 
   @Override
-public void peekValues(Operation.PeekValues peek, Consumer<Result> onResult) {
-leader.peekValues(peek, onResult);
-}
+  public void peekValues(Operation.PeekValues peek, Consumer<Result> onResult) {
+    leader.peekValues(peek, onResult);
+  }
 
-@Override
+  @Override
   public int getEntryBytes() {
     return leader.getEntryBytes();
   }

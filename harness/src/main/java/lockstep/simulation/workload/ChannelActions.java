@@ -1,6 +1,5 @@
 package lockstep.simulation.workload;
 
-import lockstep.protocol.ValueState;
 import static lockstep.simulation.environment.Scheduler.MICROSECOND;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
@@ -29,6 +28,7 @@ import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.protocol.ValueState;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.workload.WorkloadProfile.Channel;
 
@@ -411,7 +411,10 @@ final class ChannelActions {
   }
 
   private void handleSettlement(DeliveryId delivery, long value, Result result) {
-    if (value >= 0 && result instanceof Result.Returned && !context.isFinishing && scheduler.drawBoolean(0.1)) {
+    if (value >= 0
+        && result instanceof Result.Returned
+        && !context.isFinishing
+        && scheduler.drawBoolean(0.1)) {
       // It races with the decision of the transaction.
       context.profile.channels.stream()
           .filter(channel -> channel.name().equals(delivery.channel()))

@@ -1,6 +1,5 @@
 package lockstep.simulation.workload;
 
-import lockstep.simulation.environment.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
 import lockstep.checker.HistoryEvent;
@@ -11,7 +10,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ValueListing;
 import lockstep.protocol.ValueState;
-
+import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.workload.WorkloadProfile.Channel;
 
 /** One client's listings of values, and its changes and reads of buffer sizes. */
@@ -40,7 +39,8 @@ final class InspectionActions {
 
   private void startAction(Channel channel) {
     // The other channels keep their buffers, which stay full or absent for long.
-    int choice = scheduler.getRandom().nextInt(channel.id() % 2 == 0 || channel.isTemporary() ? 5 : 3);
+    int choice =
+        scheduler.getRandom().nextInt(channel.id() % 2 == 0 || channel.isTemporary() ? 5 : 3);
     if (choice < 3) {
       peekValues(channel, ValueState.values()[choice]);
     } else if (choice == 3 || channel.isTemporary()) {

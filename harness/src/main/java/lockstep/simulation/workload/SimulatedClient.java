@@ -20,7 +20,7 @@ public final class SimulatedClient {
   final ObjectActions objects;
   final ChannelActions channels;
   final LifecycleActions lifecycle;
-final InspectionActions inspection;
+  final InspectionActions inspection;
   private final TransducerActions transducers;
   private final Scheduler scheduler;
   private final Host host;
@@ -47,8 +47,8 @@ final InspectionActions inspection;
     channels = new ChannelActions(context, expiries);
     transducers = new TransducerActions(context);
     lifecycle = new LifecycleActions(context);
-inspection = new InspectionActions(context);
-core.setClientName(HistoryEvent.ListedValue.getClientName(clientId));
+    inspection = new InspectionActions(context);
+    core.setClientName(HistoryEvent.ListedValue.getClientName(clientId));
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
 

@@ -148,7 +148,7 @@ public final class SimulatedWorkload {
   private void startActions(SimulatedClient client) {
     client.scheduleBursts();
     client.lifecycle.scheduleActions();
-client.inspection.scheduleActions();
+    client.inspection.scheduleActions();
     if (topics != null) {
       topics.scheduleActions(client);
     }

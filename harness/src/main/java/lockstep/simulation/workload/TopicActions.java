@@ -1,12 +1,10 @@
 package lockstep.simulation.workload;
 
-import lockstep.protocol.ValueListing;
-import lockstep.protocol.ValueState;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.checker.Effect;
 import lockstep.checker.TopicHistory;
@@ -28,6 +26,8 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
 import lockstep.simulation.environment.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -159,19 +159,23 @@ final class TopicActions {
   void peekValues(SimulatedTopic topic, SimulatedTopic.Subscription subscription) {
     long startTime = scheduler.takeTimestamp();
     submitOperation(
-        new Operation.PeekValues(subscription.name(), ValueState.BUFFERED, (int) scheduler.drawLogUniform(1, 200)),
+        new Operation.PeekValues(
+            subscription.name(), ValueState.BUFFERED, (int) scheduler.drawLogUniform(1, 200)),
         result -> {
           if (!(result instanceof Result.Peeked peeked) || context.history.allowsLostWrites) {
             return;
           }
           Set<Long> excludedValues = new HashSet<>();
           subscription.history().deliveries.stream()
-              .filter(delivery -> !subscription.history().isRewound && delivery.ackCommitTime < startTime)
+              .filter(
+                  delivery ->
+                      !subscription.history().isRewound && delivery.ackCommitTime < startTime)
               .forEach(delivery -> excludedValues.add(delivery.value));
           for (ValueListing.Entry entry : peeked.listing().entries()) {
             long value = ProgramRun.LONG_CODEC.decode(Envelope.unwrapValue(entry.value()));
             if (!topic.history.puts.containsKey(value) || !excludedValues.add(value)) {
-              throw new ViolationException("listing", subscription.name() + " must not list value " + value);
+              throw new ViolationException(
+                  "listing", subscription.name() + " must not list value " + value);
             }
           }
         });

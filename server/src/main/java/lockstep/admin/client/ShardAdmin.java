@@ -1,11 +1,5 @@
 package lockstep.admin.client;
 
-import lockstep.protocol.ShardMap;
-import lockstep.protocol.Result;
-import lockstep.protocol.Operation;
-import lockstep.protocol.ValueState;
-import lockstep.protocol.ValueListing;
-import lockstep.protocol.TopicName;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -17,7 +11,13 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.AdminRequest;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.ShardMap;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TopicName;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.move.MovedKeys;
@@ -109,11 +109,18 @@ public final class ShardAdmin {
         .flatMap(report -> ((ShardReport.Topics) report).topics().stream())
         .filter(part -> part.name().equals(topic))
         .findFirst()
-        .map(part -> TopicName.ofTopic(topic, part.partitionCount()).toSubscription(subscription).listFeeds())
+        .map(
+            part ->
+                TopicName.ofTopic(topic, part.partitionCount())
+                    .toSubscription(subscription)
+                    .listFeeds())
         .orElse(List.of());
   }
 
-  /** Returns the oldest values of {@code sources}, which are channels or feeds, or null if none exists. */
+  /**
+   * Returns the oldest values of {@code sources}, which are channels or feeds, or null if none
+   * exists.
+   */
   public @Nullable ValueListing peekValues(List<ObjectName> sources, ValueState state, int limit)
       throws IOException {
     ValueListing listing = null;
@@ -122,7 +129,8 @@ public final class ShardAdmin {
       int shard = new ShardMap(status.shards().size()).getOwner(source);
       Result result = ((ShardReport.Values) inspectShard(shard, query)).result();
       if (result instanceof Result.Peeked peeked) {
-        listing = listing == null ? peeked.listing() : listing.mergeListing(peeked.listing(), limit);
+        listing =
+            listing == null ? peeked.listing() : listing.mergeListing(peeked.listing(), limit);
       } else if (result instanceof Result.Lagged) {
         throw new IOException(
             "the subscription has missed values, and has none until its next seek; see `lockstep inspect topics`");

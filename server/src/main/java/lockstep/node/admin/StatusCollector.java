@@ -1,6 +1,5 @@
 package lockstep.node.admin;
 
-import lockstep.shard.inspection.MonitoredChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +25,7 @@ import lockstep.raft.Member;
 import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
 import lockstep.replica.leader.Leadership;
+import lockstep.shard.inspection.MonitoredChannel;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.inspection.TopicSummary;
@@ -41,7 +41,7 @@ public final class StatusCollector {
   private final List<ObjectName> stuckKeys = new ArrayList<>();
   private final List<TopicSummary> topics = new ArrayList<>();
   private final List<MonitoredChannel> monitoredChannels = new ArrayList<>();
-private final Set<Integer> formerShards = new HashSet<>();
+  private final Set<Integer> formerShards = new HashSet<>();
   private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
 
@@ -73,8 +73,11 @@ private final Set<Integer> formerShards = new HashSet<>();
       Leadership leadership = host.getLeadership();
       if (leadership != null) {
         stuckKeys.addAll(leadership.findStuckKeys(NodeHealth.MAX_STUCK_KEYS_PER_SHARD));
-        monitoredChannels.addAll(((ShardReport.Monitored) leadership.captureReport(new ShardQuery.MeasureMonitored()).get()).channels());
-topics.addAll(
+        monitoredChannels.addAll(
+            ((ShardReport.Monitored)
+                    leadership.captureReport(new ShardQuery.MeasureMonitored()).get())
+                .channels());
+        topics.addAll(
             ((ShardReport.Topics) leadership.captureReport(new ShardQuery.ListTopics()).get())
                 .topics());
       }
@@ -141,7 +144,8 @@ topics.addAll(
             budget.unacknowledgedBytes(),
             budget.budgetBytes(),
             budget.damagedBlocks(),
-            TopicSummary.merge(topics)), MonitoredChannel.mergeParts(monitoredChannels));
+            TopicSummary.merge(topics)),
+        MonitoredChannel.mergeParts(monitoredChannels));
   }
 
   /**

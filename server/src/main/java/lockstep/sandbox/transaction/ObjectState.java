@@ -238,7 +238,7 @@ final class ObjectState {
   }
 
   /** Programs compare the message with Clojure's, so another exception names the object. */
-private static void requireValid(ObjectName name, Callable<@Nullable Object> check) {
+  private static void requireValid(ObjectName name, Callable<@Nullable Object> check) {
     boolean isValid;
     try {
       isValid = RT.booleanCast(check.call());
@@ -246,14 +246,18 @@ private static void requireValid(ObjectName name, Callable<@Nullable Object> che
       throw e;
     } catch (Exception e) {
       IllegalStateException refusal = new IllegalStateException("Invalid reference state", e);
-refusal.addSuppressed(describeRefusal(name));
-throw refusal;
+      refusal.addSuppressed(describeRefusal(name));
+      throw refusal;
     }
     if (!isValid) {
-      throw new IllegalStateException("Invalid reference state", describeRefusal(name)); } }
+      throw new IllegalStateException("Invalid reference state", describeRefusal(name));
+    }
+  }
 
   private static IllegalStateException describeRefusal(ObjectName name) {
-    IllegalStateException description = new IllegalStateException("Invalid reference state: the validator of \"" + name + "\" refused the value");
+    IllegalStateException description =
+        new IllegalStateException(
+            "Invalid reference state: the validator of \"" + name + "\" refused the value");
     description.setStackTrace(new StackTraceElement[0]);
     return description;
   }

@@ -112,8 +112,8 @@ public final class ChannelRequests {
       table.expiries.setTtl(channel.name, setTtl.ttl());
       return DONE;
     } else if (operation instanceof Operation.SetBuffer setting) {
- return setBuffer(channel, setting.size());
-} else if (operation instanceof Operation.CreateChannel creation) {
+      return setBuffer(channel, setting.size());
+    } else if (operation instanceof Operation.CreateChannel creation) {
       return openChannel(channel, creation.buffer());
 
     } else if (operation instanceof Operation.GetStatistics) {
@@ -146,7 +146,8 @@ public final class ChannelRequests {
               .formatted(channel.name, queue.buffer.describe(), queue.values.size(), size));
     }
     queue.buffer =
-        new ChannelBuffer(queue.isBlocking() ? ChannelBuffer.Kind.FIXED : queue.buffer.kind(), size);
+        new ChannelBuffer(
+            queue.isBlocking() ? ChannelBuffer.Kind.FIXED : queue.buffer.kind(), size);
     return DONE;
   }
 

@@ -23,7 +23,13 @@ public record ChannelSummary(
     long byteCount,
     List<Holder> holders) {
   /**
-   * A session that holds deliveries or asks for {@code demand} more. {@code clientName} and {@code host} are null if unknown.
+   * A session that holds deliveries or asks for {@code demand} more. {@code clientName} and {@code
+   * host} are null if unknown.
    */
-  public record Holder(long sessionId, @Nullable String clientName, @Nullable String host, int heldCount, int demand) {}
+  public record Holder(
+      long sessionId,
+      @Nullable String clientName,
+      @Nullable String host,
+      int heldCount,
+      int demand) {}
 }

@@ -1,7 +1,6 @@
 package lockstep.shard.inspection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +28,8 @@ public final class ChannelMonitor {
   private final List<byte[]> prefixes = new ArrayList<>();
 
   /**
+   * Creates a monitor of {@code state}.
+   *
    * @param patterns names, or prefixes that end in {@code *}
    * @param ageEstimator maps the id of a value to its age in milliseconds
    */

@@ -57,7 +57,9 @@ public final class ShardInspector {
       ShardReport report =
           new ShardReport.Description(
               state.objects.findObject(describe.name()),
-              channel == null ? null : channel.createSummary(id -> findClientName(state, id), hostFinder),
+              channel == null
+                  ? null
+                  : channel.createSummary(id -> findClientName(state, id), hostFinder),
               findPool(state, describe.name()));
       return () -> report;
     }

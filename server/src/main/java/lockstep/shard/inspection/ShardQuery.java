@@ -1,7 +1,7 @@
 package lockstep.shard.inspection;
 
-import lockstep.protocol.Operation;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
 import lockstep.wire.Tag;
 
 /** An administrator's question about one shard. It changes nothing. */

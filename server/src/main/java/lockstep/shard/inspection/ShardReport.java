@@ -1,6 +1,5 @@
 package lockstep.shard.inspection;
 
-import lockstep.protocol.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.channel.ChannelSummary;

@@ -1,15 +1,13 @@
 package lockstep.shard.leader;
 
-import lockstep.shard.inspection.ChannelMonitor;
-import lockstep.shard.leader.channel.ValuePeeker;
-import java.util.function.Consumer;
-import lockstep.protocol.Result;
-import lockstep.protocol.Operation;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkInput;
@@ -17,6 +15,7 @@ import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.access.AccessPolicy;
+import lockstep.shard.inspection.ChannelMonitor;
 import lockstep.shard.inspection.KeySampler;
 import lockstep.shard.inspection.ShardInspector;
 import lockstep.shard.inspection.ShardQuery;
@@ -25,6 +24,7 @@ import lockstep.shard.leader.channel.ChannelChanges;
 import lockstep.shard.leader.channel.ChannelOperations;
 import lockstep.shard.leader.channel.DelayTimer;
 import lockstep.shard.leader.channel.ProbeResponder;
+import lockstep.shard.leader.channel.ValuePeeker;
 import lockstep.shard.leader.cut.CutDriver;
 import lockstep.shard.leader.cut.CutParticipant;
 import lockstep.shard.leader.link.LinkTransport;
@@ -84,8 +84,8 @@ public final class LeaderDispatcher implements ShardLeader {
   private final ChannelChanges channelChanges;
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
- private final ValuePeeker peeker;
-private final ChannelMonitor monitor;
+  private final ValuePeeker peeker;
+  private final ChannelMonitor monitor;
   private final BundleManager bundles;
   private final CutDriver cuts;
   private final ReadResponder reads;
@@ -140,8 +140,8 @@ private final ChannelMonitor monitor;
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
     topics = new TopicLeader(term, state.topics, state.channels, options.topicLayout());
     peeker = new ValuePeeker(term, state.channels, state.topics, gateway, delayTimer);
-monitor = new ChannelMonitor(options.monitoredChannels(), state, delayTimer::estimateAgeMillis);
-ChannelOperations channelOperations =
+    monitor = new ChannelMonitor(options.monitoredChannels(), state, delayTimer::estimateAgeMillis);
+    ChannelOperations channelOperations =
         new ChannelOperations(
             term,
             state.channels,
@@ -150,7 +150,9 @@ ChannelOperations channelOperations =
             grantedKeys,
             delayTimer,
             channelChanges,
-            probeResponder, topics, peeker);
+            probeResponder,
+            topics,
+            peeker);
     bundles = new BundleManager(term, state.bundles, evaluator);
     CutParticipant cutParticipant =
         new CutParticipant(
@@ -448,9 +450,12 @@ ChannelOperations channelOperations =
   public Supplier<ShardReport> inspect(ShardQuery query) {
     if (query instanceof ShardQuery.DescribeAccess) {
       ShardReport report = usage.createReport();
-return () -> report; }
+      return () -> report;
+    }
     if (query instanceof ShardQuery.MeasureMonitored) {
-      ShardReport report = new ShardReport.Monitored(monitor.measureChannels(term.context.getTopicContext().currentTimeMillis()));
+      ShardReport report =
+          new ShardReport.Monitored(
+              monitor.measureChannels(term.context.getTopicContext().currentTimeMillis()));
       return () -> report;
     }
     return ShardInspector.captureReport(

@@ -32,7 +32,9 @@ public final class SessionTable {
       String principal,
       long nextSequence,
       long releasedBelow,
-      long silenceMillis, String clientName, List<Long> pending) {}
+      long silenceMillis,
+      String clientName,
+      List<Long> pending) {}
 
   private record ResultImage(long sequence, Result result) {}
 
@@ -149,7 +151,8 @@ public final class SessionTable {
               session.getPrincipal(),
               session.nextSequence,
               session.releasedBelow,
-              session.getSilenceMillis(), session.getClientName(),
+              session.getSilenceMillis(),
+              session.getClientName(),
               LongArrayList.wrap(session.copySequences(PendingRequest.class))));
     }
     snapshot.addAll(SESSION_CODEC, images);
@@ -171,7 +174,7 @@ public final class SessionTable {
       session.nextSequence = image.nextSequence();
       session.releasedBelow = image.releasedBelow();
       session.setSilenceMillis(image.silenceMillis());
-session.setClientName(image.clientName());
+      session.setClientName(image.clientName());
       for (long sequence : image.pending()) {
         session.addPending(sequence, PendingRequest.DEFERRED);
       }

@@ -73,7 +73,7 @@ public sealed interface Command {
 
   /** Follows the opening of a session whose client has a name. */
   @Tag(245)
-record SetClientName(long sessionId, String name) implements Command {
+  record SetClientName(long sessionId, String name) implements Command {
     @Override
     public void applyTo(ShardState state) {
       state.sessions.getSession(sessionId).setClientName(name);

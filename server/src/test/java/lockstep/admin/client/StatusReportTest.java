@@ -180,7 +180,8 @@ class StatusReportTest {
             0,
             stuckKeys,
             ActivityCounters.Totals.ZERO,
-            TopicHealth.NONE, List.of()),
+            TopicHealth.NONE,
+            List.of()),
         new ReplicaRole[] {LEADER, FOLLOWER, FOLLOWER});
   }
 
@@ -225,7 +226,8 @@ class StatusReportTest {
         0,
         List.of(),
         ActivityCounters.Totals.ZERO,
-        TopicHealth.NONE, List.of());
+        TopicHealth.NONE,
+        List.of());
   }
 
   @Test

@@ -34,7 +34,12 @@ final class RequiredPermissions {
     addKinds(UNCHECKED, Operation.Unwatch.class, Operation.CancelDemand.class);
     // The reads and scans of a snapshot are checked like any other.
     addKinds(UNCHECKED, ClientMessage.OpenSnapshot.class, ClientMessage.CloseSnapshot.class);
-    addKinds(READ.mask, Operation.Watch.class, Operation.PeekValues.class, ClientMessage.Read.class, ClientMessage.Scan.class);
+    addKinds(
+        READ.mask,
+        Operation.Watch.class,
+        Operation.PeekValues.class,
+        ClientMessage.Read.class,
+        ClientMessage.Scan.class);
     addKinds(
         PUT.mask,
         Operation.Put.class,
@@ -61,7 +66,8 @@ final class RequiredPermissions {
         TopicRequest.Seek.class);
     addKinds(
         MANAGE.mask,
-        Operation.SetChannelTtl.class, Operation.SetBuffer.class,
+        Operation.SetChannelTtl.class,
+        Operation.SetBuffer.class,
         Operation.DeleteChannel.class,
         Operation.CloseChannel.class,
         Operation.StartClose.class,

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the creation, closing and deletion of a channel among transactions. A claim has read
- * whether its channels exist, are open and have a buffer, so such a change waits until the claims end. New claims
- * are refused meanwhile: their transactions park outside all queues, which excludes deadlock.
+ * whether its channels exist, are open and have a buffer, so such a change waits until the claims
+ * end. New claims are refused meanwhile: their transactions park outside all queues, which excludes
+ * deadlock.
  *
  * <p>An offer waits in the same way if its result depends on whether those claims put.
  */
@@ -139,7 +140,9 @@ public final class ChannelChanges {
   }
 
   private static boolean isChange(Operation operation) {
-    return operation instanceof Operation.CreateChannel || operation instanceof Operation.SetBuffer || isClose(operation)
+    return operation instanceof Operation.CreateChannel
+        || operation instanceof Operation.SetBuffer
+        || isClose(operation)
         || operation instanceof Operation.DeleteChannel;
   }
 
@@ -206,7 +209,7 @@ public final class ChannelChanges {
         ? operation instanceof Operation.CreateChannel
         : operation instanceof Operation.DeleteChannel
             || (operation instanceof Operation.SetBuffer && channel.getBufferSize() == 0)
-|| (isClose(operation) && !channel.isClosed());
+            || (isClose(operation) && !channel.isClosed());
   }
 
   /** Returns the change of {@code name} to wait on, or null if no claim conflicts with it. */

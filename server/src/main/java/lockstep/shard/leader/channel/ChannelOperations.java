@@ -1,7 +1,7 @@
 package lockstep.shard.leader.channel;
 
 import static java.util.Objects.requireNonNull;
-import lockstep.protocol.ValueListing;
+
 import java.util.Iterator;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
@@ -11,6 +11,7 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.StoredFailure;
+import lockstep.protocol.ValueListing;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelListener;
 import lockstep.shard.channel.ChannelTable;
@@ -42,7 +43,7 @@ public final class ChannelOperations implements ChannelListener {
   private final ProbeResponder probeResponder;
   private final TopicLeader topics;
   private final TopicBarrier topicBarrier;
- private final ValuePeeker peeker;
+  private final ValuePeeker peeker;
 
   public ChannelOperations(
       Term term,
@@ -53,8 +54,9 @@ public final class ChannelOperations implements ChannelListener {
       DelayTimer delayTimer,
       ChannelChanges channelChanges,
       ProbeResponder probeResponder,
-      TopicLeader topics, ValuePeeker peeker) {
- this.peeker = peeker;
+      TopicLeader topics,
+      ValuePeeker peeker) {
+    this.peeker = peeker;
     this.topics = topics;
     topicBarrier = new TopicBarrier(term, channelTable, claimTable, gateway, grantedKeys);
     this.term = term;
@@ -95,9 +97,7 @@ public final class ChannelOperations implements ChannelListener {
   private boolean dependsOnAcknowledgements(Operation.ChannelOperation operation) {
     boolean isPoll = operation instanceof Operation.Poll;
     Channel channel =
-        isPoll || operation.isChannelRead()
-            ? channelTable.findChannel(operation.channel())
-            : null;
+        isPoll || operation.isChannelRead() ? channelTable.findChannel(operation.channel()) : null;
     return channel != null
         && channel.hasTaker()
         && (!isPoll || channel.canAcknowledgementChangePoll());
@@ -112,8 +112,8 @@ public final class ChannelOperations implements ChannelListener {
   }
 
   /**
-   * Holds a poll or a read until the grants of {@code deliveries} end, because
-   * their transactions may have acknowledged them and returned. A poll skips the stuck ones.
+   * Holds a poll or a read until the grants of {@code deliveries} end, because their transactions
+   * may have acknowledged them and returned. A poll skips the stuck ones.
    */
   private void awaitDeliveries(
       LeaderSession session,
@@ -227,7 +227,8 @@ public final class ChannelOperations implements ChannelListener {
 
   /** Only the leader knows the present time and the hosts, so it logs the result. */
   private void peekValues(long sessionId, long sequence, Operation.PeekValues peek) {
-    RunningRequest read = peeker.peekValues(peek, result -> term.rejectRequest(sessionId, sequence, result));
+    RunningRequest read =
+        peeker.peekValues(peek, result -> term.rejectRequest(sessionId, sequence, result));
     if (read != null) {
       LeaderSession session = requireNonNull(gateway.findSession(sessionId));
       gateway.deferRequest(session, sequence, read);

@@ -59,7 +59,7 @@ public final class ValuePeeker {
     }
     boolean includesFiles = feed != null && peek.state() == ValueState.BUFFERED;
     long nowMillis = term.context.getTopicContext().currentTimeMillis();
-// The values of a window were put before those that have not entered it.
+    // The values of a window were put before those that have not entered it.
     long minAgeMillis = feed != null && includesFiles ? nowMillis - feed.getUnfedMillis() : 0;
     ValueListing.Builder listing = new ValueListing.Builder(peek.limit());
     for (OldestValues.Value value :
@@ -88,7 +88,8 @@ public final class ValuePeeker {
     private final Consumer<Result> onResult;
     private boolean isStopped;
 
-    FileListing(Feed feed, long nowMillis, ValueListing.Builder listing, Consumer<Result> onResult) {
+    FileListing(
+        Feed feed, long nowMillis, ValueListing.Builder listing, Consumer<Result> onResult) {
       super(ValueListing.MAX_BYTES);
       this.listing = listing;
       this.onResult = onResult;
@@ -97,7 +98,8 @@ public final class ValuePeeker {
               topicTable,
               feed,
               (value, putMillis) ->
-                  listing.addEntry(new ValueListing.Entry(value, Math.max(0, nowMillis - putMillis), 0, null)));
+                  listing.addEntry(
+                      new ValueListing.Entry(value, Math.max(0, nowMillis - putMillis), 0, null)));
     }
 
     /** Returns false if it has started to read a file instead. */

@@ -118,7 +118,8 @@ public final class TopicLeader {
         || operation instanceof Operation.Reserve
         || operation instanceof Operation.CreateChannel
         || operation instanceof Operation.DeleteChannel
-        || operation instanceof Operation.SetChannelTtl || operation instanceof Operation.SetBuffer
+        || operation instanceof Operation.SetChannelTtl
+        || operation instanceof Operation.SetBuffer
         || operation instanceof Operation.CloseChannel
         || operation instanceof Operation.StartClose;
   }
