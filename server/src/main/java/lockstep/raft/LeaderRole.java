@@ -246,6 +246,12 @@ public final class LeaderRole implements Role {
     replicators.forEach(Replicator::stop);
   }
 
+  /** Returns whether the leader's own sync would advance the commit index. */
+  boolean isCommitAwaitingSync() {
+    return getQuorumValue(log.getLastIndex(), Replicator::getSyncedIndex)
+        > Math.max(state.getCommitIndex(), termStartIndex - 1);
+  }
+
   /** Commits by counting replicas only for entries of this term (Raft paper, section 5.4.2). */
   void advanceQuorumState() {
     long quorumIndex = getQuorumValue(log.getSyncedIndex(), Replicator::getSyncedIndex);

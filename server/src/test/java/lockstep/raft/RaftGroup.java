@@ -145,6 +145,7 @@ final class RaftGroup {
     final RaftReplica replica;
     final Map<Long, LogEntry> savedEntries = new HashMap<>();
     final List<Integer> snapshotSources = new ArrayList<>();
+    final List<Runnable> heldMessages = new ArrayList<>();
     long endPosition;
     long syncedPosition;
 
@@ -163,6 +164,8 @@ final class RaftGroup {
 
     void sync() {
       syncedPosition = endPosition;
+      heldMessages.forEach(Runnable::run);
+      heldMessages.clear();
       replica.handleSynced(syncedPosition);
     }
 
@@ -184,6 +187,11 @@ final class RaftGroup {
       } else {
         events.add(() -> deliver(envelope));
       }
+    }
+
+    @Override
+    public void sendAfterSync(ReplicaAddress target, RaftMessage message) {
+      heldMessages.add(() -> send(target, message));
     }
 
     @Override
