@@ -103,6 +103,15 @@ final class RaftGroup {
     settle();
   }
 
+  /** Replaces the connection of two nodes, which drops their messages that await a sync. */
+  void reconnect(int first, int second) {
+    hosts.get(first).heldMessages.clear();
+    hosts.get(second).heldMessages.clear();
+    get(first).handleNodeConnected(second);
+    get(second).handleNodeConnected(first);
+    settle();
+  }
+
   void heal() {
     isDropped = envelope -> false;
     suspectedNodes.clear();
