@@ -65,8 +65,8 @@ public final class Outbox {
   }
 
   /**
-   * Sends an envelope to another node once the WAL is durable beyond {@code position}, unless the connection changes
-   * first. Later envelopes may overtake it.
+   * Sends an envelope to another node once the WAL is durable beyond {@code position}, unless the
+   * connection changes first. Later envelopes may overtake it.
    */
   public void sendAfterSync(int nodeId, long position, MessageKind kind, int address, byte[] body) {
     Buffer buffer = buffersByNode.get(nodeId);

@@ -1,7 +1,5 @@
 package lockstep.gateway;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -9,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.memory.MemoryBudget;
@@ -73,7 +70,8 @@ public final class ForwardedClients {
   private final ClientScheduler.Share slowCallShare;
   private boolean isSlowCallRunning;
   private @Nullable DisconnectionGroup disconnectionGroup;
-  private final Int2ObjectMap<GatewayClients> clientsByGateway = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<GatewayClients> clientsByGateway =
+      new Int2ObjectLinkedOpenHashMap<>();
 
   public ForwardedClients(Host host) {
     this.host = host;

@@ -76,7 +76,9 @@ final class FollowerRole implements Role {
     sendAcknowledgement(source, /* isHeartbeat= */ true);
   }
 
-  /** Reports that the acknowledgements for {@code nodeId} that awaited a sync may have been lost. */
+  /**
+   * Reports that the acknowledgements for {@code nodeId} that awaited a sync may have been lost.
+   */
   void handleNodeConnected(int nodeId) {
     if (leader != null && leader.nodeId() == nodeId) {
       acknowledgedIndex = 0;

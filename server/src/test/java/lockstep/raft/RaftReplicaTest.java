@@ -2,8 +2,8 @@ package lockstep.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.raft.RaftGroup.Envelope;
 import lockstep.raft.RaftMessage.Append;
@@ -280,7 +280,8 @@ class RaftReplicaTest {
     group.stalledDisks.addAll(List.of(1, 2));
     for (int number = 1; number <= 6; number++) {
       long index = group.propose(0, "entry " + number);
-      assertThat(Math.max(group.get(1).getLog().getLastIndex(), group.get(2).getLog().getLastIndex()))
+      assertThat(
+              Math.max(group.get(1).getLog().getLastIndex(), group.get(2).getLog().getLastIndex()))
           .isEqualTo(index);
     }
     assertThat(appends).extracting(Envelope::target).containsExactly(1, 2, 1, 2, 1, 2, 1, 2);
