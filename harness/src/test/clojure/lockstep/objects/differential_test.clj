@@ -131,8 +131,15 @@
            (finally
              (doseq [[k object] atoms] (add-watch object k (get-in watches [k k]))))))))
 
+(defn- object-description?
+  "Returns whether `e` is the cause that names the object of a refusal, which Clojure's lacks."
+  [e]
+  (and (= IllegalStateException (class e))
+       (nil? (ex-cause e))
+       (re-matches #"Invalid reference state: the validator of \"object/\d+\" refused the value" (str (ex-message e)))))
+
 (defn- describe-exception [e]
-  (when e
+  (when (and e (not (object-description? e)))
     [(class e) (ex-message e) (ex-data e) (describe-exception (ex-cause e))]))
 
 (defn- run-program

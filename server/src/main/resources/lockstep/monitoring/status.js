@@ -53,6 +53,10 @@ function formatDuration(millis) {
   return `${Math.floor(millis / unitMillis)} ${unit}`;
 }
 
+function createName(row) {
+  return createElement('span', 'name', row.name);
+}
+
 // Each column is [heading, function from a row to a value or an element, class names].
 function drawTable(id, rows, columns, emptyText) {
   const formatCell = value => value instanceof Node ? value : value?.toLocaleString('en') ?? '–';
@@ -125,7 +129,6 @@ function drawHealth(page) {
 }
 
 function drawRankings({rankings, ranked_shard_count, status}) {
-  const createName = row => createElement('span', 'name', row.name);
   const isComplete = ranked_shard_count === status.shards.length;
   document.querySelectorAll('.coverage').forEach(element => {
     element.textContent = isComplete ? '' : `only ${ranked_shard_count} of ${status.shards.length} shards`;

@@ -99,6 +99,36 @@ class StatusPageTest {
   }
 
   @Test
+  void showsTheMonitoredChannelsOfAllNodes() throws IOException, InterruptedException {
+    try (Browser browser = new Browser(directory);
+        TestCluster cluster =
+            TestCluster.start(
+                options ->
+                    options
+                        .enableHttp()
+                        .setProperty("monitored-channels", "tasks*, events/billing"));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteTopic<Long> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
+      topic.subscribe("billing");
+      RemoteChannel<Long> tasks =
+          client
+              .getChannels()
+              .openChannel("tasks" + MARKUP, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 30));
+      for (long value = 0; value < 30; value++) {
+        topic.put(value);
+        tasks.put(value);
+      }
+      tasks.take();
+
+      openPage(browser, cluster.findHttpAddress(0));
+      browser.awaitText("#monitored-channels", "events/billing\\s+30\\s+\\d+ s\\s+0\\s");
+      browser.awaitText(
+          "#monitored-channels", Pattern.quote(MARKUP) + "\\s+29\\s+\\d+ s\\s+1\\s+\\d+ s");
+      assertWellFormed(browser);
+    }
+  }
+
+  @Test
   void reportsAnUnansweredRequestADownServerAndALostMajority() throws IOException {
     try (Browser browser = new Browser(directory);
         TestCluster cluster = TestCluster.start(options -> options.enableHttp())) {
