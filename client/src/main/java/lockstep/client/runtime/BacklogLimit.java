@@ -6,16 +6,28 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Decides how many tasks of a busy {@link WorkerPool} wait for a running thread to finish, which
  * saves each a wake-up. They wait for at most about an eighth of a task's duration, and usually for
  * half of {@link #PERIOD_MILLIS}. If no thread finishes, they get their own within two periods.
- * Thread-safe.
+ *
+ * <p>While the {@link RunQueue} has a surplus, it also limits the active threads. More of them
+ * would finish no more tasks, make each wake-up dearer, and starve the I/O threads and the JIT
+ * compiler. journal/client-run-queue.md has the measurements. Thread-safe.
  */
 final class BacklogLimit {
-  private static final long PERIOD_MILLIS = 4;
+  private static final long PERIOD_MILLIS = RunQueue.MAX_DELAY_MILLIS;
   private static final int ACTIVE_THREADS_PER_WAITING_TASK = 8;
 
   /** With fewer active threads, or tasks in a period, a task would wait alone. */
   private static final int MIN_LOAD = 16;
 
+  /** Without a surplus, the thread limit grows by this fraction in each period. */
+  private static final int GROWTH_DIVISOR = 8;
+
+  static final int UNLIMITED = Integer.MAX_VALUE;
+
+  private record Sample(
+      long addedCount, long startedCount, int activeCount, RunQueue.Sample callers) {}
+
   private final WorkerPool pool;
+  private final RunQueue runQueue;
   private final AtomicBoolean isPeriodRunning = new AtomicBoolean();
 
   /** Positive only while a period is running. */
@@ -24,8 +36,12 @@ final class BacklogLimit {
   /** How many tasks the pool had been given when the previous period started. */
   private volatile long overdueTaskCount;
 
-  BacklogLimit(WorkerPool pool) {
+  /** {@link #UNLIMITED} unless a period is running. */
+  private volatile int threadLimit = UNLIMITED;
+
+  BacklogLimit(WorkerPool pool, RunQueue runQueue) {
     this.pool = pool;
+    this.runQueue = runQueue;
   }
 
   /** Returns how many of the queued tasks need a thread now. */
@@ -44,22 +60,40 @@ final class BacklogLimit {
   }
 
   private void startPeriod() {
-    long addedCount = pool.getAddedCount();
-    long startedCount = pool.getStartedCount();
-    ClientThreads.scheduleCheck(() -> endPeriod(addedCount, startedCount), PERIOD_MILLIS);
+    Sample start =
+        new Sample(
+            pool.getAddedCount(),
+            pool.getStartedCount(),
+            pool.getActiveCount(),
+            runQueue.takeSample());
+    ClientThreads.scheduleCheck(() -> endPeriod(start), PERIOD_MILLIS);
   }
 
-  private void endPeriod(long earlierAddedCount, long earlierStartedCount) {
-    long taskCount = pool.getStartedCount() - earlierStartedCount;
+  private void endPeriod(Sample start) {
+    long surplusCount = runQueue.countSurplusThreads(start.callers());
+    long taskCount = pool.getStartedCount() - start.startedCount();
     int activeCount = pool.getActiveCount();
-    overdueTaskCount = earlierAddedCount;
-    if (Math.min(taskCount, activeCount) >= MIN_LOAD) {
-      maxWaitingCount = Math.min(activeCount / ACTIVE_THREADS_PER_WAITING_TASK, taskCount / 2);
+    boolean isBusy = Math.min(taskCount, activeCount) >= MIN_LOAD;
+    overdueTaskCount = start.addedCount();
+    maxWaitingCount =
+        isBusy ? Math.min(activeCount / ACTIVE_THREADS_PER_WAITING_TASK, taskCount / 2) : 0;
+    boolean isStalled = taskCount == 0 && activeCount >= start.activeCount();
+    int limit = computeThreadLimit(threadLimit, activeCount, surplusCount, isStalled);
+    threadLimit = limit;
+    pool.setMaxActiveCount(limit);
+    if (isBusy || limit != UNLIMITED) {
       startPeriod();
     } else {
-      maxWaitingCount = 0;
       isPeriodRunning.set(false);
     }
-    pool.wakeNeededWorkers();
+  }
+
+  /** {@code isStalled} is whether no task has started or ended in the period. */
+  static int computeThreadLimit(int limit, int activeCount, long surplusCount, boolean isStalled) {
+    if (surplusCount > 0 && activeCount >= MIN_LOAD) {
+      // The active tasks may wait for a queued one, while other threads cause the surplus.
+      return isStalled ? activeCount + 1 : (int) Math.max(MIN_LOAD, activeCount - surplusCount / 2);
+    }
+    return limit / 2 > activeCount ? UNLIMITED : limit + MIN_LOAD + limit / GROWTH_DIVISOR;
   }
 }

@@ -25,6 +25,9 @@ final class CycleHandOff {
   /** From this many, another thread wakes them, since a wake-up costs the loop several requests. */
   private static final int MIN_DELEGATED_THREAD_COUNT = 16;
 
+  private static final long MAX_CYCLE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RunQueue.MAX_DELAY_MILLIS);
+
   private static final ThreadLocal<@Nullable CycleHandOff> CURRENT = new ThreadLocal<>();
 
   /** Leaves a batch to the loop while all of its threads are busy. */
@@ -43,6 +46,7 @@ final class CycleHandOff {
   private final List<Thread> threads = new ArrayList<>();
   private final Map<WorkerPool, List<Runnable>> tasksByPool = new HashMap<>();
   private int batchSize;
+  private long cycleStartNanos;
   private boolean isEndOfCycleQueued;
 
   private CycleHandOff(EventLoop loop) {
@@ -59,10 +63,14 @@ final class CycleHandOff {
     loop.execute(CURRENT::remove);
   }
 
-  /** Unparks {@code thread}: with the batch if the caller is a loop, and otherwise now. */
+  /**
+   * Unparks {@code thread}, which must then call {@link RunQueue#recordResumption}: with the batch
+   * if the caller is a loop, and otherwise now.
+   */
   static void wakeThread(Thread thread) {
     CycleHandOff handOff = CURRENT.get();
     if (handOff == null) {
+      RunQueue.PROCESS.recordWakeUps(1);
       LockSupport.unpark(thread);
     } else {
       handOff.threads.add(thread);
@@ -82,11 +90,13 @@ final class CycleHandOff {
   }
 
   private void countAddition() {
+    if (!isEndOfCycleQueued) {
+      isEndOfCycleQueued = true;
+      cycleStartNanos = loop.nanoTime();
+      loop.executeAtEndOfCycle(endOfCycleTask);
+    }
     if (++batchSize >= MAX_BATCH_SIZE) {
       flush();
-    } else if (!isEndOfCycleQueued) {
-      isEndOfCycleQueued = true;
-      loop.executeAtEndOfCycle(endOfCycleTask);
     }
   }
 
@@ -97,6 +107,10 @@ final class CycleHandOff {
 
   private void flush() {
     batchSize = 0;
+    RunQueue.PROCESS.recordWakeUps(threads.size());
+    if (loop.nanoTime() - cycleStartNanos > MAX_CYCLE_NANOS) {
+      RunQueue.PROCESS.recordLateWakeUps(threads.size());
+    }
     if (threads.size() < MIN_DELEGATED_THREAD_COUNT || !tryDelegate(List.copyOf(threads))) {
       threads.forEach(LockSupport::unpark);
     }

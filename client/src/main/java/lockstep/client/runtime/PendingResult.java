@@ -162,6 +162,7 @@ public final class PendingResult<T extends @Nullable Object> {
         }
       }
     } finally {
+      RunQueue.PROCESS.recordResumption();
       if (isInterrupted) {
         Thread.currentThread().interrupt();
       }

@@ -54,10 +54,15 @@ public final class WorkerPool implements Executor {
     this.tasksPerWakeUp = tasksPerWakeUp;
   }
 
-  /** Creates a pool without a thread limit, whose tasks have a {@link BacklogLimit}. */
+  /** Creates a pool whose only thread limit is that of a {@link BacklogLimit}. */
   public static WorkerPool createForBlockingTasks(ThreadFactory threadFactory, int tasksPerWakeUp) {
+    return createForBlockingTasks(threadFactory, tasksPerWakeUp, RunQueue.PROCESS);
+  }
+
+  static WorkerPool createForBlockingTasks(
+      ThreadFactory threadFactory, int tasksPerWakeUp, RunQueue runQueue) {
     WorkerPool pool = new WorkerPool(threadFactory, Integer.MAX_VALUE, tasksPerWakeUp, () -> {});
-    pool.backlogLimit = new BacklogLimit(pool);
+    pool.backlogLimit = new BacklogLimit(pool, runQueue);
     return pool;
   }
 
@@ -99,6 +104,10 @@ public final class WorkerPool implements Executor {
 
   private boolean isSaturated() {
     return activeCount >= maxActiveCount;
+  }
+
+  private boolean hasSurplusThreads() {
+    return backlogLimit != null && activeCount > maxActiveCount;
   }
 
   void setMaxActiveCount(int count) {
@@ -189,7 +198,7 @@ public final class WorkerPool implements Executor {
       do {
         Runnable task = pollTask();
         finishWaking(task != null);
-        for (; task != null; task = pollTask()) {
+        for (; task != null; task = hasSurplusThreads() ? null : pollTask()) {
           Thread.interrupted();
           try {
             task.run();

@@ -95,6 +95,55 @@ class WorkerPoolTest {
   }
 
   @Test
+  void runQueueCountsOnlyTheThreadsThatWaitBeyondABurst() {
+    RunQueue runQueue = new RunQueue(/* processorCount= */ 2);
+    runQueue.recordWakeUps(100);
+    RunQueue.Sample sample = runQueue.takeSample();
+    runQueue.recordWakeUps(1000);
+    IntStream.range(0, 70).forEach(index -> runQueue.recordResumption());
+    assertThat(runQueue.countSurplusThreads(sample)).isEqualTo(30 - 8);
+    IntStream.range(0, 70).forEach(index -> runQueue.recordResumption());
+    assertThat(runQueue.countSurplusThreads(sample)).isZero();
+    runQueue.recordLateWakeUps(50);
+    assertThat(runQueue.countSurplusThreads(sample)).isEqualTo(50 - 8);
+    assertThat(runQueue.countSurplusThreads(runQueue.takeSample())).isEqualTo(1100 - 140 - 8);
+  }
+
+  @Test
+  void threadLimitFallsWithASurplusAndEndsWithoutOne() {
+    int limit = BacklogLimit.computeThreadLimit(BacklogLimit.UNLIMITED, 1000, 400, false);
+    assertThat(limit).isEqualTo(800);
+    assertThat(BacklogLimit.computeThreadLimit(limit, 1000, 400, false)).isEqualTo(800);
+    assertThat(BacklogLimit.computeThreadLimit(limit, 800, 5000, false)).isEqualTo(16);
+    for (int period = 0; period < 10; period++) {
+      limit = BacklogLimit.computeThreadLimit(limit, 800, 0, false);
+    }
+    assertThat(limit).isEqualTo(BacklogLimit.UNLIMITED);
+  }
+
+  @Test
+  void tasksThatWaitForEachOtherAllStartDespiteASurplus() throws InterruptedException {
+    RunQueue runQueue = new RunQueue(/* processorCount= */ 1);
+    runQueue.recordWakeUps(10_000);
+    WorkerPool pool = WorkerPool.createForBlockingTasks(Thread::new, 16, runQueue);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    Semaphore starts = new Semaphore(0);
+    for (int count = 0; count < 100; count++) {
+      pool.execute(
+          () -> {
+            starts.release();
+            release.join();
+          });
+      starts.acquire();
+    }
+    release.complete(true);
+    CountDownLatch remainingTasks = new CountDownLatch(1000);
+    IntStream.range(0, 1000).forEach(index -> pool.execute(remainingTasks::countDown));
+    remainingTasks.await();
+    assertThat(pool.hasQueuedTasks()).isFalse();
+  }
+
+  @Test
   void eventLoopWakesEachThreadThatWaitsForAResult() {
     NettyEventLoop loop = SharedEventLoops.acquire();
     try {
