@@ -29,6 +29,8 @@ class TransactionTurnTest {
   private final List<TestClient> origins = List.of(fixture.connect(0), fixture.connect(1));
   private final ObjectName channel = fixture.createName("tasks", 0);
 
+  private final List<DeliveryId> polledIds = new ArrayList<>();
+
   @AfterEach
   void checkQuiescence() {
     fixture.checkQuiescence();
@@ -68,7 +70,16 @@ class TransactionTurnTest {
 
   private String pollValue() {
     Result.Taken taken = (Result.Taken) worker.call(new Operation.Poll(channel));
+    polledIds.add(taken.delivery().id());
     return new String(taken.delivery().value(), StandardCharsets.UTF_8);
+  }
+
+  /** A shard with a held value logs its clock every 10 s, which could fall in the final check. */
+  private void acknowledgeDeliveries() {
+    polledIds.forEach(id -> worker.call(new Operation.Ack(id)));
+    for (TestClient taker : List.of(producer, worker)) {
+      taker.deliveries.forEach(delivery -> taker.call(new Operation.Ack(delivery.id())));
+    }
   }
 
   private long countBufferedValues(int shard) {
@@ -216,6 +227,7 @@ class TransactionTurnTest {
     worker.demand(channel, 2);
     assertThat(worker.getDeliveredValues())
         .containsExactly("buffered", "transaction", "transaction");
+    acknowledgeDeliveries();
   }
 
   @Test
@@ -242,6 +254,7 @@ class TransactionTurnTest {
     fixture.advanceTime(Duration.ofSeconds(1));
     worker.demand(channel, 3);
     assertThat(worker.getDeliveredValues()).containsExactly("later", "last", "transaction");
+    acknowledgeDeliveries();
   }
 
   @Test
