@@ -173,11 +173,12 @@ public final class Simulation {
             status.isHealthy() && status.sumStatistic(ShardStatistics::retainedResultCount) == 0);
     workload.closeClients();
     return cluster.waitForStatus(
-        "all sessions have ended, idle keys are home, and all replicas are current",
+        "all sessions and snapshots have ended, idle keys are home, and all replicas are current",
         status ->
             status.isHealthy()
                 && status.areReplicasCurrent()
                 && status.sumStatistic(ShardStatistics::sessionCount) == 0
+                && status.sumStatistic(ShardStatistics::cutCount) == 0
                 && status.sumStatistic(ShardStatistics::adoptedKeyCount) == 0
                 && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
   }

@@ -187,6 +187,11 @@ final class PrometheusMetrics {
         "adopted_keys",
         "Keys that have moved to the pools",
         ShardStatistics::adoptedKeyCount);
+    addLedGauge(
+        view,
+        "snapshot_parts",
+        "Parts of open snapshots, one per shard",
+        ShardStatistics::cutCount);
     addLedGauge(view, "sessions", "Client sessions", ShardStatistics::sessionCount);
     addLedGauge(
         view,

@@ -11,6 +11,7 @@ import lockstep.shard.topic.TopicUsage;
  * @param pendingTransactionCount attempts and parked transactions, as coordinator or participant
  * @param adoptedKeyCount the keys of other shards that this one owns as a pool
  * @param moveCount how often a key has left this shard, its home
+ * @param cutCount the instants of which clients have open snapshots
  */
 public record ShardStatistics(
     long objectCount,
@@ -26,6 +27,7 @@ public record ShardStatistics(
     int bundleCount,
     int adoptedKeyCount,
     long moveCount,
+    int cutCount,
     TopicUsage topics) {
   public static final int OBJECT_OVERHEAD_BYTES = ObjectTable.OBJECT_OVERHEAD_BYTES;
   public static final int VALUE_OVERHEAD_BYTES = 64;

@@ -223,6 +223,7 @@ public final class LegacyState {
         shared.bundleCount(),
         0,
         0,
+        0,
         shared.topics());
   }
 

@@ -162,6 +162,7 @@ final class ShardStateMachine implements StateMachine {
         state.bundles.getIds().size(),
         state.adoptedKeys.getKeys().size(),
         state.movedKeys.getMoveCount(),
+        state.cuts.getCuts().size(),
         state.topics.measureUsage());
   }
 }

@@ -44,7 +44,7 @@ class EntryApplierTest {
   }
 
   private static ShardStatistics createStatistics(int objectCount) {
-    return new ShardStatistics(objectCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
+    return new ShardStatistics(objectCount, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
   }
 
   @Test

@@ -37,7 +37,7 @@ class ReplicaStateTest {
             return List.of();
           }
           return new ShardStatistics(
-              0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
+              0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
         });
   }
 
