@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** Runs calls, and commits their outcomes. */
 public final class CallRunner {
   /**
-   * What {@link #tryRunLocally} has learned about a call that it could not complete.
+   * What a run without an attempt has learned about a call that it could not complete.
    *
    * @param addition what the call needs beyond its footprint
    */
   public record Discovery(Footprint addition, @Nullable RecordedValues recordedValues) {
+    /** That of a call which has not run. */
     public static final Discovery NONE = new Discovery(Footprint.EMPTY, null);
   }
 
@@ -126,17 +127,8 @@ public final class CallRunner {
     }
     Call call = operation.call();
     TransactionView view =
-        new TransactionView(
-            term,
-            objectTable,
-            channelTable,
-            scheduler,
-            principal,
-            operation.listAllDeliveries(),
-            footprint.deliveries(),
-            null);
-    view.setTimeoutMillis(timeoutMillis);
-    view.setRequest(sessionId, sequence, operation);
+        createView(
+            sessionId, principal, sequence, operation, footprint.deliveries(), timeoutMillis);
     view.setPrecedingRun(run);
     Evaluation evaluation = evaluateCall(call, view);
     if (evaluation instanceof Evaluation.Completed completed
@@ -155,6 +147,50 @@ public final class CallRunner {
       term.rejectRequest(sessionId, sequence, failed.failure().attachValues(view.recordedValues));
       return null;
     }
+    return createDiscovery(evaluation, footprint, view);
+  }
+
+  /**
+   * Runs a call that {@link #tryRunLocally} could not run, with guesses in place of what this shard
+   * lacks. Only the names that it misses count, whatever its outcome.
+   */
+  public Discovery runSpeculatively(
+      long sessionId,
+      String principal,
+      long sequence,
+      Operation.Transact operation,
+      Footprint footprint,
+      long timeoutMillis) {
+    TransactionView view =
+        createView(sessionId, principal, sequence, operation, List.of(), timeoutMillis);
+    return createDiscovery(
+        view.checkAccess(evaluator.evaluate(operation.call(), view)), footprint, view);
+  }
+
+  private TransactionView createView(
+      long sessionId,
+      String principal,
+      long sequence,
+      Operation.Transact operation,
+      List<DeliveryId> acquiredDeliveries,
+      long timeoutMillis) {
+    TransactionView view =
+        new TransactionView(
+            term,
+            objectTable,
+            channelTable,
+            scheduler,
+            principal,
+            operation.listAllDeliveries(),
+            acquiredDeliveries,
+            null);
+    view.setTimeoutMillis(timeoutMillis);
+    view.setRequest(sessionId, sequence, operation);
+    return view;
+  }
+
+  private static Discovery createDiscovery(
+      Evaluation evaluation, Footprint footprint, TransactionView view) {
     return new Discovery(
         evaluation instanceof Evaluation.NeedsKeys needs
             ? footprint.findAddition(needs.keys(), needs.putChannels())

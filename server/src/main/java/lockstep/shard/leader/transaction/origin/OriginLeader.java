@@ -36,6 +36,7 @@ import lockstep.shard.link.RequestId;
 import lockstep.shard.link.RoutedFootprint;
 import lockstep.shard.routing.KeyMatch;
 import lockstep.shard.routing.PredictionFilter;
+import lockstep.shard.routing.SpeculationPolicy;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
   private final OrderedCalls orderedCalls = new OrderedCalls();
   private final ParkedTransactions parked;
   private final PredictionFilter predictions = new PredictionFilter();
+  private final SpeculationPolicy speculation = new SpeculationPolicy();
   private final ClientHints hints;
   private long lastTransactionId;
 
@@ -122,6 +124,18 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     if (discovery == null) {
       return;
     }
+    boolean speculates =
+        speculation.shouldSpeculate(operation) && discovery.equals(CallRunner.Discovery.NONE);
+    if (speculates) {
+      discovery =
+          runner.runSpeculatively(
+              session.getId(),
+              session.session.getPrincipal(),
+              sequence,
+              operation,
+              footprint,
+              timeoutMillis);
+    }
     RunningTransaction transaction =
         new RunningTransaction(
             this,
@@ -134,6 +148,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
             bundles.findContent(operation.call()),
             exchangedBytes);
     transaction.footprint = footprint.merge(discovery.addition());
+    transaction.speculatedNames = speculates ? discovery.addition() : null;
     if (discovery.recordedValues() != null) {
       transaction.setRecordedValues(discovery.recordedValues());
     }
@@ -440,6 +455,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     waitQueue.changeState(transaction, Ended.INSTANCE);
     window.recordEnd();
     predictions.recordUse(transaction.operation, transaction.getUsedNames());
+    transaction.reportDiscoveries(speculation);
     setCharged(transaction, false);
     if (lastState instanceof Local local) {
       coordinator.stopAttempt(local.attemptId());

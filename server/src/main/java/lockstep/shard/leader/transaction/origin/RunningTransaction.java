@@ -13,6 +13,7 @@ import lockstep.shard.leader.term.Term;
 import lockstep.shard.leader.transaction.coordinator.LocalRequest;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.RequestId;
+import lockstep.shard.routing.SpeculationPolicy;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that could not commit in one step, in the memory of its origin's leader. */
@@ -53,6 +54,9 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
 
   /** What the executed run has used, if that differs from {@link #footprint}. */
   private @Nullable Footprint usedNames;
+
+  /** What a speculative run has added to {@link #prediction}, or null if there was none. */
+  @Nullable Footprint speculatedNames;
 
   /** Whether a run has used a delivery that {@link #dropUnreachableDeliveries} had dropped. */
   private boolean needsAllDeliveries;
@@ -244,6 +248,24 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   /** Returns the keys and channels that the call has used, as far as its coordinator has told. */
   Footprint getUsedNames() {
     return usedNames == null ? footprint : usedNames;
+  }
+
+  /** Tells {@code policy} whether a speculative run has saved a round, or might have. */
+  void reportDiscoveries(SpeculationPolicy policy) {
+    boolean hasMissedNames =
+        needed != null
+            || (usedNames != null
+                && !footprint.findAddition(usedNames.keys(), usedNames.putChannels()).isEmpty());
+    if (speculatedNames == null) {
+      policy.recordAttempt(operation, hasMissedNames);
+      return;
+    }
+    Footprint used = getUsedNames();
+    policy.recordSpeculation(
+        operation,
+        !hasMissedNames
+            && !speculatedNames.isEmpty()
+            && used.findAddition(speculatedNames.keys(), speculatedNames.putChannels()).isEmpty());
   }
 
   @Override
