@@ -1,5 +1,6 @@
 package lockstep.protocol;
 
+import lockstep.wire.CodecField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param valueId increases in put order, and is never reused on the channel's shard
  * @param attempt increases each time the value is matched to a taker, from 1
  */
-public record DeliveryId(ObjectName channel, long valueId, int attempt) {
+public record DeliveryId(
+    @CodecField("INTERNING_CODEC") ObjectName channel, long valueId, int attempt) {
   /** The attempt of the copies that a promise channel hands out, which are not held. */
   public static final int PROMISE_ATTEMPT = 0;
 

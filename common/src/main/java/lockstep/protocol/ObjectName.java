@@ -27,6 +27,27 @@ public final class ObjectName implements Comparable<ObjectName> {
         }
       };
 
+  /**
+   * Like {@link #CODEC}, for names of which few are in use at a time, such as those of channels. It
+   * usually returns an instance that it has returned before, whose hashes are known.
+   */
+  public static final Codec<ObjectName> INTERNING_CODEC =
+      new Codec<>() {
+        @Override
+        public void write(WireWriter writer, ObjectName name) {
+          writer.writeBytes(name.bytes);
+        }
+
+        @Override
+        public ObjectName read(WireReader reader) {
+          int start = reader.skip(reader.readVarInt());
+          return RecentNames.internName(reader.getBuffer(), start, reader.getOffset());
+        }
+      };
+
+  /** The lowest bit of each byte. */
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+
   private final byte[] bytes;
 
   // Each is 0 until its first use, because many decoded names are only compared or encoded again.
@@ -118,7 +139,15 @@ public final class ObjectName implements Comparable<ObjectName> {
   }
 
   private int findByte(char expected, int start) {
-    for (int index = start; index < bytes.length; index++) {
+    int index = start;
+    // Skips the words without that byte, in which no byte of the difference is zero.
+    for (; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      long difference = RecentNames.readWord(bytes, index) ^ (expected * LOW_BITS);
+      if (((difference - LOW_BITS) & ~difference & (LOW_BITS << 7)) != 0) {
+        break;
+      }
+    }
+    for (; index < bytes.length; index++) {
       if (bytes[index] == expected) {
         return index;
       }
@@ -150,6 +179,9 @@ public final class ObjectName implements Comparable<ObjectName> {
 
   @Override
   public boolean equals(@Nullable Object other) {
+    if (this == other) {
+      return true;
+    }
     if (!(other instanceof ObjectName name)) {
       return false;
     }

@@ -3,6 +3,7 @@ package lockstep.protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import lockstep.wire.CodecField;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -272,7 +273,8 @@ public sealed interface Operation {
    * Result.Done} or {@link Result.Closed}.
    */
   @Tag(13)
-  record Put(ObjectName channel, byte[] value) implements ChannelOperation {
+  record Put(@CodecField("INTERNING_CODEC") ObjectName channel, byte[] value)
+      implements ChannelOperation {
     @Override
     public boolean canPark() {
       return true;

@@ -1,7 +1,6 @@
 package lockstep.transport;
 
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 
 /** Measures the share of their turns in which the threads of a pool have no CPU. Thread-safe. */
@@ -10,8 +9,6 @@ final class CpuWaitMeter {
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int AVERAGED_SAMPLE_COUNT = 8;
-
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private volatile double waitShare;
 
@@ -39,7 +36,7 @@ final class CpuWaitMeter {
 
     void sampleIfDue() {
       if (turnNanos >= SAMPLE_NANOS) {
-        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         addSample(1 - (double) (cpuNanos - lastCpuNanos) / turnNanos);
         lastCpuNanos = cpuNanos;
         turnNanos = 0;

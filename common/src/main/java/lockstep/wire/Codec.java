@@ -11,7 +11,8 @@ package lockstep.wire;
  *   <li>{@code int}, {@code long} and enum ordinals are variable-length integers;
  *   <li>{@code byte[]}, {@code String} and {@code List} are a length, then the content;
  *   <li>a {@code @Nullable} component is a presence byte, then the value if present;
- *   <li>a class with a public static field {@code CODEC} uses that codec.
+ *   <li>a class with a public static field {@code CODEC} uses that codec, or the one that {@link
+ *       CodecField} names.
  * </ul>
  *
  * <p>Recursive types are not supported, which bounds the nesting depth of any input.

@@ -21,7 +21,6 @@ final class DerivedCodecs {
     return CODECS.get(type);
   }
 
-  @SuppressWarnings("unchecked")
   private static Codec<Object> deriveCodec(Class<?> type) {
     if (type == byte[].class) {
       return createCodec(WireWriter::writeBytes, WireReader::readBytes);
@@ -38,8 +37,13 @@ final class DerivedCodecs {
     } else if (type.isSealed()) {
       return new SealedCodec(type);
     }
+    return readCodecField(type, "CODEC");
+  }
+
+  @SuppressWarnings("unchecked")
+  static Codec<Object> readCodecField(Class<?> type, String fieldName) {
     try {
-      Field field = type.getField("CODEC");
+      Field field = type.getField(fieldName);
       return (Codec<Object>) field.get(null);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot derive a codec for " + type.getName(), e);

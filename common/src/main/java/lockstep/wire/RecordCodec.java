@@ -3,9 +3,11 @@ package lockstep.wire;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.collection.SmallLists;
 
 /**
  * Encodes a record as its components in order. {@link RecordCodecGenerator} writes a subclass for
@@ -34,11 +36,15 @@ public abstract class RecordCodec implements Codec<Object> {
 
   /** Returns the codec of component {@code index} of {@code type}, or that of a list's elements. */
   protected static Codec<Object> getComponentCodec(Class<?> type, int index) {
-    Type componentType = type.getRecordComponents()[index].getGenericType();
+    RecordComponent component = type.getRecordComponents()[index];
+    Type componentType = component.getGenericType();
     while (componentType instanceof ParameterizedType list && list.getRawType() == List.class) {
       componentType = list.getActualTypeArguments()[0];
     }
-    return DerivedCodecs.getCodec((Class<?>) componentType);
+    CodecField override = component.getAnnotation(CodecField.class);
+    return override == null
+        ? DerivedCodecs.getCodec((Class<?>) componentType)
+        : DerivedCodecs.readCodecField((Class<?>) componentType, override.value());
   }
 
   protected static MethodHandle findPrivateConstructor(Class<?> type)
@@ -65,15 +71,13 @@ public abstract class RecordCodec implements Codec<Object> {
   }
 
   protected static List<Object> createList(int length) {
-    return length <= 1 ? List.of() : new ArrayList<>(Math.min(length, MAX_PREALLOCATED_ELEMENTS));
+    return length <= SmallLists.MAX_IMMUTABLE_SIZE
+        ? List.of()
+        : new ArrayList<>(Math.min(length, MAX_PREALLOCATED_ELEMENTS));
   }
 
   /** Extends a result of {@link #createList} for the same {@code length}. */
   protected static List<Object> addElement(Object element, List<Object> list, int length) {
-    if (length == 1) {
-      return List.of(element);
-    }
-    ((ArrayList<Object>) list).add(element);
-    return list;
+    return length == 1 ? List.of(element) : SmallLists.append(list, element);
   }
 }

@@ -122,7 +122,11 @@ public final class WireReader {
   }
 
   public int readVarInt() {
-    long value = readVarLong();
+    int first = readByte();
+    return first < 0x80 ? first : convertToInt(readSeveralBytes());
+  }
+
+  private static int convertToInt(long value) {
     if (value >>> Integer.SIZE != 0) {
       throw createValueException("a 32-bit integer", value);
     }
@@ -142,6 +146,10 @@ public final class WireReader {
   }
 
   int readListLength() {
+    return trySkipByte(0) ? 0 : readNonemptyListLength();
+  }
+
+  private int readNonemptyListLength() {
     int length = readLength();
     if (length > maxListLength) {
       throw createListLengthException(length);

@@ -48,6 +48,7 @@ final class StateComparator {
           "ParkedRequest.number",
           "RecordPool.arraysByLength",
           "RecordPool.byteCount",
+          "RecordPool.maxTakenLength",
           "RecordTable.captures",
           "RecordTable.hashes",
           "RecordTable.records",

@@ -19,7 +19,6 @@ final class Outlet {
   final @Nullable Connection connection;
 
   final Mailbox mailbox = new Mailbox();
-  final HeldEnvelopes heldEnvelopes = new HeldEnvelopes();
   private volatile boolean isClosed;
 
   Outlet(long id, int nodeId, @Nullable Connection connection) {

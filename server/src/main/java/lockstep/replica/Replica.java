@@ -234,10 +234,6 @@ final class Replica {
     processRaftOutput();
   }
 
-  boolean isAwaitingSync() {
-    return raft.isAwaitingSync() || tailCopier.isBusy();
-  }
-
   void flush() {
     if (leadership != null) {
       leadership.flush();

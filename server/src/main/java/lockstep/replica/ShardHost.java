@@ -231,10 +231,6 @@ public final class ShardHost {
     }
   }
 
-  boolean isAwaitingSync() {
-    return replica != null && replica.isAwaitingSync();
-  }
-
   public void handleNodeFailure(int nodeId) {
     if (replica != null) {
       replica.handleNodeFailure(nodeId);

@@ -160,11 +160,6 @@ public final class ShardLoop
   }
 
   @Override
-  public boolean isAwaitingSync(int shard) {
-    return hostsByShard.get(shard).isAwaitingSync();
-  }
-
-  @Override
   public void flushShard(int shard) {
     hostsByShard.get(shard).flush();
   }

@@ -1,7 +1,10 @@
 package lockstep.shard.link;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import lockstep.wire.Codec;
+import lockstep.wire.MalformedDataException;
 import lockstep.wire.Tag;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
@@ -16,7 +19,7 @@ public final class EncodedCommand {
       new Codec<>() {
         @Override
         public void write(WireWriter writer, EncodedCommand command) {
-          writer.writeBytes(command.bytes);
+          writer.writeBytes(command.getBytes());
         }
 
         @Override
@@ -25,19 +28,43 @@ public final class EncodedCommand {
         }
       };
 
+  /** Has the format of {@link #CODEC}, and decodes a command without copying its bytes. */
+  public static final Codec<EncodedCommand> DECODING_CODEC =
+      new Codec<>() {
+        @Override
+        public void write(WireWriter writer, EncodedCommand command) {
+          writer.writeBytes(command.getBytes());
+        }
+
+        @Override
+        public EncodedCommand read(WireReader reader) {
+          int length = reader.readLength();
+          int endOffset = reader.getOffset() + length;
+          LinkCommand command = LinkCommand.CODEC.read(reader);
+          if (reader.getOffset() != endOffset) {
+            throw new MalformedDataException(
+                "a link command does not have its " + length + " bytes");
+          }
+          return new EncodedCommand(command);
+        }
+      };
+
   private static final int COMMIT_TAG = LinkCommand.Commit.class.getAnnotation(Tag.class).value();
 
-  final byte[] bytes;
+  // At least one is present.
+  private byte @Nullable [] bytes;
   private @Nullable LinkCommand decoded;
 
   EncodedCommand(byte[] bytes) {
     this.bytes = bytes;
   }
 
+  private EncodedCommand(LinkCommand command) {
+    decoded = command;
+  }
+
   public static EncodedCommand encode(LinkCommand command) {
-    EncodedCommand encoded = new EncodedCommand(LinkCommand.CODEC.encode(command));
-    encoded.decoded = command;
-    return encoded;
+    return new EncodedCommand(command);
   }
 
   /**
@@ -56,26 +83,34 @@ public final class EncodedCommand {
     return encoded;
   }
 
+  /** Encodes the command at most once. */
+  byte[] getBytes() {
+    if (bytes == null) {
+      bytes = LinkCommand.CODEC.encode(decode());
+    }
+    return bytes;
+  }
+
   public int countBytes() {
-    return bytes.length;
+    return getBytes().length;
   }
 
   /** Decodes the bytes at most once. */
   public LinkCommand decode() {
     if (decoded == null) {
-      decoded = LinkCommand.CODEC.decode(bytes);
+      decoded = LinkCommand.CODEC.decode(requireNonNull(bytes));
     }
     return decoded;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof EncodedCommand command && Arrays.equals(bytes, command.bytes);
+    return other instanceof EncodedCommand command && Arrays.equals(getBytes(), command.getBytes());
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    return Arrays.hashCode(getBytes());
   }
 
   @Override

@@ -135,7 +135,7 @@ public final class Link {
 
   /** Adds {@code command}, which is no {@link LinkCommand.Recovery}. */
   void addEncodedCommand(EncodedCommand command) {
-    outbox.addLast(command.bytes);
-    outboxBytes += COMMAND_OVERHEAD_BYTES + command.bytes.length;
+    outbox.addLast(command.getBytes());
+    outboxBytes += COMMAND_OVERHEAD_BYTES + command.countBytes();
   }
 }

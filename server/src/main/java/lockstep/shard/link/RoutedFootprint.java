@@ -3,10 +3,10 @@ package lockstep.shard.link;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import lockstep.collection.SmallLists;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
-import lockstep.shard.collection.SmallLists;
 
 /** A footprint whose names are grouped by their owners, in the order of each owner's first name. */
 public final class RoutedFootprint {

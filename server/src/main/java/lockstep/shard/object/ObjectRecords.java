@@ -23,10 +23,15 @@ final class ObjectRecords {
   private static final int CONTENT_OFFSET = 1;
   static final int NAME_OFFSET = CONTENT_OFFSET + 2;
   private static final int MIN_SPARE_BYTES = 4;
-  private static final int MAX_SPARE_BYTES = 127;
+  static final int MAX_SPARE_BYTES = 127;
 
   /** Enough for all but the name and the value, without a validator or metadata. */
   private static final int TYPICAL_HEADER_BYTES = 16;
+
+  /** The size of attributes without a validator or metadata: the kind and two presence bytes. */
+  private static final int KIND_ONLY_ATTRIBUTE_BYTES = 3;
+
+  private static final ObjectKind[] KINDS = ObjectKind.values();
 
   private ObjectRecords() {}
 
@@ -100,6 +105,10 @@ final class ObjectRecords {
   }
 
   static StoredObject decodeObject(byte[] record) {
+    int nameEnd = getNameEnd(record);
+    if (record[nameEnd] == KIND_ONLY_ATTRIBUTE_BYTES) {
+      return new StoredObject(KINDS[record[nameEnd + 1]], copyValue(record), null, null);
+    }
     Attributes attributes = readAttributes(readAfterName(record));
     return new StoredObject(
         attributes.kind(), copyValue(record), attributes.validator(), attributes.metadata());

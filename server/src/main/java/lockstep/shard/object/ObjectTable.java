@@ -101,6 +101,11 @@ public final class ObjectTable {
     return record == null ? 0 : record.length;
   }
 
+  /** Returns a bound on {@link #getRecordBytes} of any name. It differs between replicas. */
+  public int getMaxRecordBytes() {
+    return records.pool.getMaxTakenLength();
+  }
+
   public void setValue(ObjectName name, byte[] value) {
     applyWrite(new ObjectWrite.SetValue(name, value));
   }

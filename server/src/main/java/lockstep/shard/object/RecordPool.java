@@ -25,9 +25,16 @@ final class RecordPool {
           new ArrayDeque<?>[MAX_POOLED_BYTES / ALIGNMENT_BYTES + LONGER_LENGTH_COUNT + 1];
 
   private long byteCount;
+  private int maxTakenLength;
+
+  /** Returns a bound on the length of every record so far. */
+  int getMaxTakenLength() {
+    return maxTakenLength;
+  }
 
   /** Returns an array of at least {@code minLength} bytes, with any content. */
   byte[] takeArray(int minLength) {
+    maxTakenLength = Math.max(maxTakenLength, minLength + ObjectRecords.MAX_SPARE_BYTES);
     int first = (minLength + ALIGNMENT_BYTES - 1) / ALIGNMENT_BYTES;
     if (byteCount > 0 && minLength <= MAX_POOLED_BYTES) {
       for (int index = first; index <= first + LONGER_LENGTH_COUNT; index++) {

@@ -132,7 +132,8 @@ public final class LeaderMemory {
    * least as large as the mean of this shard, which may own none of them.
    */
   public long estimateExchangedBytes(Operation.Transact transact, ShardMap shardMap) {
-    if (transact.keys().size() < 2) {
+    if (transact.keys().size() < 2
+        || objectTable.getMaxRecordBytes() < MemoryAccount.GRANULE_BYTES) {
       return 0;
     }
     long largestBytes = objectTable.getByteCount() / Math.max(1, objectTable.getObjectCount());

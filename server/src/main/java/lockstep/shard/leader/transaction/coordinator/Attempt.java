@@ -96,6 +96,9 @@ final class Attempt extends Ticket {
   /** Whether a participant has queued the attempt instead of granting it at once. */
   boolean hasWaited;
 
+  /** Only for {@link AttemptPrefetch}: the grants of this attempt in its batch. */
+  int batchedGrantCount;
+
   boolean hasEnded;
   long proposalNanos;
 
@@ -162,12 +165,15 @@ final class Attempt extends Ticket {
   }
 
   boolean isGranted() {
+    return countMissingGrants() == 0;
+  }
+
+  int countMissingGrants() {
+    int count = 0;
     for (Part part : parts) {
-      if (part.values == null) {
-        return false;
-      }
+      count += part.values == null ? 1 : 0;
     }
-    return true;
+    return count;
   }
 
   long countReservedBytes() {

@@ -1,14 +1,13 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import lockstep.collection.SmallLists;
 import lockstep.evaluation.Evaluation;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
-import lockstep.shard.collection.SmallLists;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.object.ObjectWrite;
@@ -44,8 +43,6 @@ final class RunEffects {
   /** Those of the coordinator, which those of the participants follow. */
   private final ShardEffects local;
 
-  private final int participantCount;
-
   /** Null if it is the value of the first write on {@link #resultOwner}. */
   private byte @Nullable [] result;
 
@@ -55,8 +52,7 @@ final class RunEffects {
   /** {@code completed} is a run on {@code view}, whose coordinator is {@code shard}. */
   RunEffects(Evaluation.Completed completed, TransactionView view, int shard) {
     ShardEffects remote = null;
-    participantCount = view.parts.length;
-    for (int index = participantCount - 1; index >= 0; index--) {
+    for (int index = view.parts.length - 1; index >= 0; index--) {
       remote = new ShardEffects(view.parts[index].shard, remote);
     }
     local = new ShardEffects(shard, remote);
@@ -145,9 +141,11 @@ final class RunEffects {
   /** Uses the empty {@code buffer}, and leaves it empty. */
   Command.Execute createExecute(
       long attemptId, long position, RequestId request, WireWriter buffer) {
-    List<Execution.Part> parts = new ArrayList<>(participantCount);
+    List<Execution.Part> parts = List.of();
     for (ShardEffects effects = local.next; effects != null; effects = effects.next) {
-      parts.add(Execution.Part.encode(effects.shard, effects.createEffects(), buffer));
+      parts =
+          SmallLists.append(
+              parts, Execution.Part.encode(effects.shard, effects.createEffects(), buffer));
     }
     return new Command.Execute(
         attemptId,

@@ -2,8 +2,8 @@ package lockstep.shard.leader.transaction.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
+import lockstep.collection.SmallLists;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
@@ -39,27 +39,30 @@ public final class ClaimReader {
   /** Returns the values of {@code footprint}, which {@code ticket} holds, or null if too large. */
   LinkMessage.@Nullable GrantedValues readValues(
       Ticket ticket, Footprint footprint, boolean canOmit, long maxValueBytes) {
-    List<LinkMessage.KeyState> objects = new ArrayList<>(footprint.keys().size());
+    List<LinkMessage.KeyState> objects = List.of();
     long totalBytes = 0;
     for (int index = 0; index < footprint.keys().size(); index++) {
       StoredObject object = objectTable.findObject(footprint.keys().get(index));
       int byteCount = object == null ? 0 : object.countBytes();
       boolean isOmitted = canOmit && byteCount >= MIN_OMITTED_BYTES && ticket.isSharingKey(index);
-      objects.add(isOmitted ? OMITTED : new LinkMessage.KeyState(object, false));
+      objects =
+          SmallLists.append(objects, isOmitted ? OMITTED : new LinkMessage.KeyState(object, false));
       totalBytes += isOmitted ? 0 : byteCount;
       if (totalBytes > maxValueBytes) {
         return null;
       }
     }
-    List<DeliveryId> revokedDeliveries = new ArrayList<>(0);
-    List<LinkMessage.DeliverySize> deliverySizes = new ArrayList<>(0);
+    List<DeliveryId> revokedDeliveries = List.of();
+    List<LinkMessage.DeliverySize> deliverySizes = List.of();
     for (int index = 0; index < footprint.deliveries().size(); index++) {
       DeliveryId delivery = footprint.deliveries().get(index);
       if (!channelTable.isDeliveryLocked(delivery)) {
-        revokedDeliveries.add(delivery);
+        revokedDeliveries = SmallLists.append(revokedDeliveries, delivery);
       } else if (term.findPressure() != null || term.quotas.isNearlyFull(delivery.channel())) {
-        deliverySizes.add(
-            new LinkMessage.DeliverySize(delivery, channelTable.getDeliveryBytes(delivery)));
+        deliverySizes =
+            SmallLists.append(
+                deliverySizes,
+                new LinkMessage.DeliverySize(delivery, channelTable.getDeliveryBytes(delivery)));
       }
     }
     Claim claim = requireNonNull(claimTable.findClaim(ticket.coordinator, ticket.getId()));
