@@ -100,6 +100,9 @@ public interface LeaderContext {
   /** Runs {@code task} as an input of its own, unless the term ends first. Thread-safe. */
   void execute(Runnable task);
 
+  /** Like {@link #execute}, after {@code delayNanos}. Not thread-safe. */
+  void schedule(long delayNanos, Runnable task);
+
   /** Like {@link #execute}, through {@link ClientEndpoint#execute}. Not thread-safe. */
   void executeForClient(ClientEndpoint client, Runnable task);
 }

@@ -72,6 +72,27 @@ class DelayedValueTest {
   }
 
   @Test
+  void shortDelaysDoNotWaitForATick() {
+    delayValue("late", 30);
+    delayValue("early", 10);
+    worker.demand(channel, 2);
+    advanceWithoutTick(9);
+    assertThat(worker.getDeliveredValues()).isEmpty();
+    advanceWithoutTick(3);
+    assertThat(worker.getDeliveredValues()).containsExactly("early");
+    advanceWithoutTick(17);
+    assertThat(worker.getDeliveredValues()).containsExactly("early");
+    advanceWithoutTick(3);
+    assertThat(worker.getDeliveredValues()).containsExactly("early", "late");
+  }
+
+  private void advanceWithoutTick(long millis) {
+    fixture.nowNanos += Duration.ofMillis(millis).toNanos();
+    fixture.shards.get(0).releaseDueTasks();
+    fixture.settle();
+  }
+
+  @Test
   void postponedValueKeepsItsDeliveryCount() {
     producer.put(channel, "task");
     fixture.advanceTime(Duration.ofSeconds(10));

@@ -30,6 +30,10 @@ final class TestShard implements LeaderContext {
   final TestTopicFiles topicFiles;
   private final List<Runnable> heldOutputs = new ArrayList<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+  private record ScheduledTask(long dueNanos, Runnable action) {}
+
+  private final List<ScheduledTask> scheduledTasks = new ArrayList<>();
   private StateMachine leaderState;
   private StateMachine follower;
   ShardLeader leader;
@@ -77,6 +81,7 @@ final class TestShard implements LeaderContext {
     }
     heldOutputs.clear();
     tasks.clear();
+    scheduledTasks.clear();
     pausedInputs.clear();
     pauseTimeout = null;
     term++;
@@ -130,6 +135,7 @@ final class TestShard implements LeaderContext {
     if (pauseTimeout != null && fixture.nowNanos >= pauseDeadlineNanos) {
       handleLinkMessage(0, new LinkMessage.Cut(pauseTimeout));
     }
+    releaseDueTasks();
     runInput(leader::handleTick);
   }
 
@@ -287,6 +293,17 @@ final class TestShard implements LeaderContext {
   @Override
   public void execute(Runnable task) {
     tasks.addLast(task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    scheduledTasks.add(new ScheduledTask(fixture.nowNanos + delayNanos, task));
+  }
+
+  /** Queues the scheduled tasks whose time has come. */
+  void releaseDueTasks() {
+    scheduledTasks.removeIf(
+        task -> task.dueNanos() <= fixture.nowNanos && tasks.add(task.action()));
   }
 
   @Override

@@ -121,6 +121,11 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public void schedule(long delayNanos, Runnable task) {
+    delegate.schedule(delayNanos, task);
+  }
+
+  @Override
   public KeyTable getKeyTable() {
     return delegate.getKeyTable();
   }

@@ -540,6 +540,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public void schedule(long delayNanos, Runnable task) {
+    context.schedule(delayNanos, () -> step(task));
+  }
+
+  @Override
   public void executeForClient(ClientEndpoint client, Runnable task) {
     client.execute(() -> step(task));
   }

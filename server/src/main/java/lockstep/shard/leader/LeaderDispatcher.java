@@ -479,6 +479,7 @@ public final class LeaderDispatcher implements ShardLeader {
   @Override
   public byte[] takeEntry() {
     delayTimer.recordArrivals();
+    delayTimer.scheduleWakeUp();
     topics.stampValues();
     return term.takeEntry();
   }

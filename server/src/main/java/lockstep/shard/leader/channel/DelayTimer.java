@@ -20,6 +20,9 @@ public final class DelayTimer {
   /** The same while values are buffered or held, so that a failover does not reset their age. */
   private static final long BACKLOG_STEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Values that are due within this time share a reading, which is a commit. */
+  private static final long WAKE_UP_INTERVAL_MILLIS = 5;
+
   final OutageDelays outageDelays;
 
   private final Term term;
@@ -34,6 +37,8 @@ public final class DelayTimer {
   private long lastArrivalId;
 
   private boolean isReadingScheduled;
+  private long lastWakeUpMillis;
+  private long wakeUpMillis = Long.MAX_VALUE;
 
   public DelayTimer(Term term, ChannelTable channelTable, ShardOptions options) {
     this.term = term;
@@ -103,6 +108,34 @@ public final class DelayTimer {
       keepClockRunning(schedule.getNextDueMillis());
     }
     outageDelays.handleTick(getNowMillis());
+    scheduleWakeUp();
+  }
+
+  /** Ensures a reading for a value that is due before the next tick, even if no request comes. */
+  public void scheduleWakeUp() {
+    if (!schedule.hasRunningDelay()) {
+      return;
+    }
+    long nowMillis = getNowMillis();
+    long earliestMillis = Math.max(nowMillis + 1, lastWakeUpMillis + WAKE_UP_INTERVAL_MILLIS);
+    long dueMillis = Math.max(schedule.getNextDueMillis(), earliestMillis);
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(dueMillis - nowMillis);
+    if (delayNanos < term.timeouts.getShardTickNanos()
+        && dueMillis < wakeUpMillis - WAKE_UP_INTERVAL_MILLIS) {
+      wakeUpMillis = dueMillis;
+      term.scheduleInput(delayNanos, () -> handleWakeUp(dueMillis));
+    }
+  }
+
+  private void handleWakeUp(long dueMillis) {
+    if (dueMillis == wakeUpMillis) {
+      wakeUpMillis = Long.MAX_VALUE;
+      lastWakeUpMillis = dueMillis;
+      if (getNowMillis() >= schedule.getNextDueMillis()) {
+        advanceClock();
+      }
+      scheduleWakeUp();
+    }
   }
 
   /** Logs the current time if it has reached {@code dueMillis}, or if the last reading is old. */

@@ -232,13 +232,22 @@ public final class Term {
 
   /** Runs {@code task} as an input of its own. Thread-safe. */
   public void executeInput(Runnable task) {
-    context.execute(
-        () -> {
-          if (!isStopped) {
-            task.run();
-            finishInput();
-          }
-        });
+    context.execute(() -> runInput(task));
+  }
+
+  /**
+   * As {@link #executeInput}, after {@code delayNanos}. {@link #timers} have only a tick's
+   * precision.
+   */
+  public void scheduleInput(long delayNanos, Runnable task) {
+    context.schedule(delayNanos, () -> runInput(task));
+  }
+
+  private void runInput(Runnable task) {
+    if (!isStopped) {
+      task.run();
+      finishInput();
+    }
   }
 
   /** See {@link LeaderContext#pauseInputs}. The scheduled tasks wait for {@link #handleResume}. */
