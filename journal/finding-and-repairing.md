@@ -11,7 +11,9 @@ A trial as a new user could see that a channel had one held value, but not which
 | The request | An operation whose result the leader logs, at most 1 MiB plus one value. So it follows the client's puts and waits for granted acknowledgements, as statistics do | A query, which would need both mechanisms again |
 | A stopped subscription | A cursor reads its files off the loop | Filling its window, which changes state, and restarts the ages of the values |
 
-A task costs nothing more: no delivery has a new field, and no entry a new command.
+No delivery has a new field, and no task a new command. The CPU time per task was not compared.
+On one server of a busy machine, the median of 21 listings of 20 values took 2 ms on a channel with one value, and as long with 156,000 buffered ones.
+It took 5 ms with 94,000 held values and 4 ms with 250,000 delayed ones, which a listing scans.
 
 The first merge of partitions sorted by age, and read the clock once for each block. A later block then looked older than an earlier one, and a test found values of one key out of order.
 The merge now keeps each partition's order whatever the clocks say.
@@ -24,11 +26,11 @@ A dropping or sliding buffer refuses a size that would drop a value, instead of 
 ## Metrics
 
 A label for every channel has no bound, since applications create a reply channel per request. So `monitored-channels` lists them, and each shard reports at most 256.
-They are measured only when a status is requested.
+They are measured only when a status is requested. The first version broke the whole status page with an undefined function, which the tests of its JSON could not see. The table now has a test in a browser.
 
 ## Small gaps
 
 - `clojure.core/name` needs `Named.getName`, which returns a `String`. The method of handles that returns an `ObjectName` is now `getObjectName`.
-- Programs compare the message "Invalid reference state" with Clojure's, and the tutorial prints it. So the cause names the object, and the message stays.
+- Programs compare the message "Invalid reference state" with Clojure's, and the tutorial prints it. So the cause names the object, and the message stays. A suppressed exception would have kept the cause as in Clojure too, but the REPL does not print those.
 - A dead letter must not have its ordering key, or one letter would block the next. The key follows the stored failure, whose released layout is a prefix of the new one.
 - A consumer that ends asks once whether its channel is closed. Any other answer means a deletion, also if the channel has been created again.

@@ -15,6 +15,19 @@ validators, delivery counts and the positions of subscriptions.
 | Segments | New ids. Each block gets its id and checksum replaced on its way, and keeps its position | Rewriting partitions. Their names do not depend on the shard count, so each moves whole |
 | Capacity check | A pass without uploads measures each new shard | Dividing the old sizes, which one large channel defeats |
 
+## Cost
+
+A generated backup of 64 shards had 2,000,000 atoms of about 330 bytes and a channel of 500,000 values. The command had a heap of 160 MiB, and shared three cores of a busy machine with its one server. These are single runs.
+
+| Backup | New shards | CPU time of the command | Wall time |
+|---|---|---|---|
+| Whole | 64 | 14 s | 19 s |
+| Whole | 16 | 33 s | 38 s |
+| Whole | 256 | 33 s | Not comparable: tests ran on the same cores |
+| A tenth | 16 | 4.3 s | 6.3 s |
+
+With 16 shards, a quarter of the CPU time inflated the file, which each pass reads twice. A quarter copied the content, and a quarter was on the JVM's own threads.
+
 ## Wrong guesses
 
 - Arrival times were assumed to rise with ids. In a merged shard they start again with each old shard, and a later merge of ranges made old values look new. Ranges now merge only in rising order.

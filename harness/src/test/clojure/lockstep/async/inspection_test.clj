@@ -195,3 +195,36 @@
     (is (= [:lockstep/not-found] (list-errors deleted deleted #(lsa/delete! deleted))))
     (is (= [:lockstep/not-found] (list-errors (lsa/get-chan *client* (create-name)) nil #(do))))
     (is (= [:lockstep/not-found] (list-errors (lsa/subscribe topic "billing") topic #(lsa/unsubscribe! topic "billing"))))))
+
+(deftest a-dead-letter-takes-no-handle-of-its-key-to-another-cluster
+  (testing/with-cluster [other-cluster {:nodes 1 :shards 1}]
+    (with-open [foreign-client (ls/connect (testing/servers other-cluster))]
+      (let [tasks (lsa/chan *client* (create-name) 4)
+            dead-letters (lsa/chan foreign-client (create-name) 4)]
+        (lsa/put! tasks {:index 0} {:key "parcel/7"})
+        (lsa/put! tasks {:index 1} {:key [(ls/atom *client* "parcel/7")]})
+        (with-open [_ (lsa/consume tasks (fn [_] (throw (ex-info "poison" {})))
+                                   {:dead-letter dead-letters :max-attempts 1 :on-error (fn [_])})]
+          (is (= {0 "parcel/7" 1 nil}
+                 (into {} (repeatedly 2 #(let [letter (take-value dead-letters)]
+                                           [(:index letter) (:key (lsa/get-failure dead-letters letter))]))))))))))
+
+(defn- put-bytes! [channel ^bytes encoded]
+  (let [writer (.get (doto (.getDeclaredField RemoteChannel "writer") (.setAccessible true)) channel)
+        method (.getDeclaredMethod (class writer) "putEncodedValue" (into-array Class [(class encoded)]))]
+    (.invoke (doto method (.setAccessible true)) writer (object-array [encoded]))))
+
+(deftest an-undecodable-value-hides-no-other
+  (let [channel (lsa/chan *client* (create-name) 4)]
+    (put-bytes! channel (byte-array [-1 -1 -1]))
+    (lsa/put! channel :valid)
+    (let [[undecodable valid] (lsa/peek-values channel)]
+      (is (= #{:error :age-ms :attempts :holder} (set (keys undecodable))))
+      (is (= :valid (:value valid))))))
+
+(deftest peek-reports-a-gap
+  (let [topic (lsa/topic *client* (create-name) {:partitions 1 :max-bytes 8000})
+        subscription (lsa/subscribe topic "slow")]
+    (dotimes [_ 30] (lsa/put! topic (byte-array 1000)))
+    (wait-until #(= :lockstep/lagged (catch-type (lsa/get-stats subscription))))
+    (is (= :lockstep/lagged (catch-type (lsa/peek-values subscription))))))

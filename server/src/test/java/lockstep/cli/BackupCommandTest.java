@@ -27,6 +27,7 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.TopicOptions;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
@@ -153,6 +154,26 @@ class BackupCommandTest {
     LocalCluster.start(options.get().setBackup(backup)).close();
     try (LocalCluster reopened = LocalCluster.start(options.get())) {
       SampleClient.checkData(reopened);
+    }
+  }
+
+  @Test
+  void restoreRefusesTooFewShardsForThePartitionsAndChangesNothing() throws IOException {
+    Path file = directory.resolve("topics.backup");
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
+      try (LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+        for (int index = 0; index < 5; index++) {
+          client
+              .getChannels()
+              .openTopic("events/" + index, TopicOptions.DEFAULTS.withPartitionCount(256));
+        }
+      }
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
+      emptyServers(cluster);
+
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file, "--shards", 1)
+          .assertFailure(1, "would have 1280 topics or partitions");
+      runCommand("init", "--servers", cluster.getServerList()).requireOutput();
     }
   }
 
