@@ -47,8 +47,15 @@
 (defmacro defprogram [program-name & body]
   `(defn ~(vary-meta program-name assoc ::program true) [] ~@body))
 
+(defn object-description?
+  "Returns whether `exception` is the cause that names the object of a refusal, which Clojure's lacks."
+  [exception]
+  (and (= IllegalStateException (class exception))
+       (nil? (ex-cause exception))
+       (re-matches #"Invalid reference state: the validator of \"[^\"]+\" refused the value" (str (ex-message exception)))))
+
 (defn describe-exception [exception]
-  (when exception
+  (when (and exception (not (object-description? exception)))
     [(class exception) (ex-message exception) (ex-data exception) (describe-exception (ex-cause exception))]))
 
 (defmacro catching
