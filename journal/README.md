@@ -9,7 +9,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 |---|---|
 | Replication | [Our own Raft](own-raft.md), [outcomes instead of calls](replication-form.md), [values as deltas](value-deltas.md), [the steps of a replica](replica-steps.md) |
 | Storage | [The WAL](wal.md), [topics](topics.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
-| Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md) |
+| Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md), [the time of a restart](restart-time.md) |
 | Recovery | [Backup and restore](backup.md), [another shard count](resharding.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md), [the lineage of a forced history](force-lineage.md) |
 | Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [the shard count](shard-count.md) |
 | Network | [Gateways](data-path.md), [cycles on a pool of threads](loop-pool.md), [packets, runs and delivery windows](client-messages.md), [mutual TLS](tls.md) |

@@ -134,3 +134,10 @@ With all of this, and other changes to the data path, a slowed server on separat
 | With nine servers in three zones, a quarter of the clients had their gateway and standby in one zone | Neighbours in a client's ranking are in different zones |
 
 While a replica moves inside a zone, that zone has two of four voters for up to one planning round. Only joint consensus would remove that window.
+
+## A test at the limit of slowness
+
+`SteadinessTest.evacuatesAServerWithASlowDisk` failed at 1d38e570, and passed after an unrelated change of the cycles. The failure repeats there, and is no race.
+The test's disk takes 0 to 100 ms per sync. The simulator waits first and then syncs all that was appended, so a record waits only for the rest of one delay, and `SyncDelayMeter`
+samples that every 25 ms. Its median was mostly 25 ms, which is the limit itself, so the excess added up too slowly for the test's 2 s. It now reads 25 to 50 ms, and the server is slow after 1.3 s.
+Any change of the random draws can bring the failure back. On a real disk a record also waits for the next sync, so a simulated sync should take its batch before its delay.

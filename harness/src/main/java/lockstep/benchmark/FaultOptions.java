@@ -50,6 +50,13 @@ final class FaultOptions {
   List<Double> rollingRestartTimes = new ArrayList<>();
 
   @Option(
+      names = "--restart-all-at",
+      paramLabel = "T",
+      split = ",",
+      description = "Send SIGKILL to all servers, and start them at once.")
+  List<Double> totalRestartTimes = new ArrayList<>();
+
+  @Option(
       names = "--lose-majority-at",
       paramLabel = "T",
       description = "Kill the majority of as few shards as possible. Dispatch only.")
@@ -110,6 +117,7 @@ final class FaultOptions {
                 serverSlowTimes,
                 serverRebuildTimes,
                 rollingRestartTimes,
+                totalRestartTimes,
                 Stream.ofNullable(majorityLossTime).toList())
             .flatMap(List::stream)
             .toList();

@@ -52,6 +52,7 @@ final class ServerFaults implements AutoCloseable {
     timeline.scheduleAt(options.serverSlowTimes, this::slowServer);
     timeline.scheduleAt(options.serverRebuildTimes, this::rebuildServer);
     timeline.scheduleAt(options.rollingRestartTimes, this::startRollingRestart);
+    timeline.scheduleAt(options.totalRestartTimes, this::restartAllServers);
     timeline.scheduleAt(Stream.ofNullable(options.majorityLossTime).toList(), this::removeMajority);
   }
 
@@ -91,6 +92,14 @@ final class ServerFaults implements AutoCloseable {
           cluster.restart(node);
           runWhenHealthy(finish);
         });
+  }
+
+  private void restartAllServers() throws Exception {
+    timeline.addFaultEvent("killed and restarted all servers");
+    Action finish = startProcedure("restart");
+    Threads.runAll(cluster.getNodeCount(), cluster::kill);
+    Threads.runAll(cluster.getNodeCount(), cluster::restart);
+    runWhenHealthy(finish);
   }
 
   private void startRollingRestart() {

@@ -521,7 +521,7 @@ final class PlantedBugs {
             "return List.of();"),
         new PlantedBug(
             "a replay writes no blocks",
-            "replica.state.ReplicaState",
+            "replica.state.StateLoad",
             "segments.writeReplayedBlocks(loaded.takeSealedBlocks());",
             "loaded.takeSealedBlocks();"),
         new PlantedBug(

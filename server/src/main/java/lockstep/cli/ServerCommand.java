@@ -59,8 +59,9 @@ final class ServerCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     conflicts.forEach(LoggerFactory.getLogger(Server.class)::warn);
-    SandboxEvaluator.startInitialization().join();
-    Server server = Server.start(configuration, ServerCommand::haltProcess);
+    Server server =
+        Server.start(
+            configuration, SandboxEvaluator.startInitialization(), ServerCommand::haltProcess);
     // The hook only saves time: the server is built to be killed at any moment.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "lockstep-shutdown"));
     try (server) {

@@ -32,8 +32,18 @@ public final class Node {
 
   /** Opens the data directory, blocking while it reads the WAL, and starts listening. */
   public static Node start(NodeOptions options, NodeEnvironment environment) throws IOException {
+    return start(options, environment, () -> {});
+  }
+
+  /**
+   * {@code awaitReadiness} blocks after the WAL is read, so that other preparations overlap that.
+   */
+  public static Node start(
+      NodeOptions options, NodeEnvironment environment, Runnable awaitReadiness)
+      throws IOException {
     WalReplay replay = new WalReplay();
     Node node = new Node(new NodeCore(options, environment, replay));
+    awaitReadiness.run();
     try {
       node.core.resumeCluster(replay);
       node.listener =

@@ -264,6 +264,7 @@ final class Replica {
       return;
     }
     step(raft::handleTick);
+    state.setMayLead(!raft.hasLiveLeader() && recovery.allowsLeadership());
     if (leadership != null) {
       step(leadership::handleTick);
     } else if (++ticksSinceApply >= MAX_APPLY_DELAY_TICKS) {

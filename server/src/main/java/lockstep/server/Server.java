@@ -39,6 +39,7 @@ public final class Server implements Closeable {
   private final ServerConfiguration configuration;
   private final Network network;
   private final FileDisk disk;
+  private final CompletableFuture<?> readiness;
   private final Consumer<Throwable> failureHandler;
 
   private final NodeMonitor monitor = new NodeMonitor();
@@ -51,7 +52,9 @@ public final class Server implements Closeable {
       ServerConfiguration configuration,
       Network network,
       FileDisk disk,
+      CompletableFuture<?> readiness,
       Consumer<Throwable> failureHandler) {
+    this.readiness = readiness;
     this.network = network;
     this.configuration = configuration;
     this.disk = disk;
@@ -67,11 +70,20 @@ public final class Server implements Closeable {
    */
   public static Server start(ServerConfiguration configuration, Consumer<Throwable> failureHandler)
       throws IOException {
+    return start(configuration, CompletableFuture.allOf(), failureHandler);
+  }
+
+  /** Reads the data directory at once, but takes part only after {@code readiness} completes. */
+  public static Server start(
+      ServerConfiguration configuration,
+      CompletableFuture<?> readiness,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
     Limits.checkRelations();
     QueueLimits.checkRelations();
     Network network = configuration.createNetwork();
     FileDisk disk = FileDisk.open(configuration.dataDirectory());
-    Server server = new Server(configuration, network, disk, failureHandler);
+    Server server = new Server(configuration, network, disk, readiness, failureHandler);
     try {
       requireFreePort(configuration.nodeOptions().listenAddress());
       server.requireJoinablePeers();
@@ -243,7 +255,7 @@ public final class Server implements Closeable {
               evaluator.getStalledCalls(),
               this);
       try {
-        node = Node.start(configuration.nodeOptions(), environment);
+        node = Node.start(configuration.nodeOptions(), environment, readiness::join);
       } catch (IOException failure) {
         throw describeStartFailure(failure);
       }

@@ -14,7 +14,7 @@ import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
 import lockstep.exchange.InboundSession;
-import lockstep.memory.SerialExecutor;
+import lockstep.memory.LoadScheduler;
 import lockstep.network.NetworkLoop;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
@@ -87,7 +87,10 @@ public final class ClusterNode {
             storage.getUnchosenFiles(),
             admission,
             new TransferBudget(environment.controlLoop().nanoTime()),
-            new SerialExecutor(environment.backgroundExecutor()),
+            new LoadScheduler(
+                environment.backgroundExecutor(),
+                environment.coreCount(),
+                options.limits().maxStateBytes()),
             quarantinedCommits);
     networkLoop =
         new NetworkLoop(services, positions, shard -> getShards().getOwner(shard).getIndex());

@@ -1,7 +1,6 @@
 package lockstep.replica.context;
 
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import lockstep.cluster.Route;
 import lockstep.cluster.RoutingTable;
@@ -9,6 +8,7 @@ import lockstep.cluster.TransferBudget;
 import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
+import lockstep.memory.LoadScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.RestartProver;
@@ -27,7 +27,6 @@ import lockstep.time.Timeouts;
  * The thread-safe parts of a node that all its loops use.
  *
  * @param routePublisher announces the route of a shard that this node leads or has led
- * @param largeLoadExecutor loads the states that need much memory, one at a time
  * @param quarantinedCommits by shard, the last committed entry in the quarantine that the node
  *     started with
  */
@@ -47,7 +46,7 @@ public record NodeServices(
     UnchosenFiles unchosenFiles,
     WriteAdmission admission,
     TransferBudget transferBudget,
-    Executor largeLoadExecutor,
+    LoadScheduler loads,
     Map<Integer, EntryId> quarantinedCommits) {
 
   public Timeouts timeouts() {

@@ -1,22 +1,17 @@
 package lockstep.replica.state;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import lockstep.invariant.Invariants;
 import lockstep.memory.MemoryBudget;
 import lockstep.raft.LogEntry;
+import lockstep.raft.Member;
 import lockstep.raft.RaftLog;
 import lockstep.replica.context.NodeServices;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.replica.topic.ReplicaSegments;
-import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.WalRecord;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
@@ -36,15 +31,6 @@ public final class ReplicaState {
   /** A suspended state is loaded again once it fits with this fraction of the ceiling to spare. */
   private static final int RESUME_MARGIN_DIVISOR = 16;
 
-  /** A load that needs more than this fraction of the state's memory must run alone. */
-  private static final int LARGE_LOAD_DIVISOR = 16;
-
-  /** The heap that one byte of a snapshot can take, as in a channel of small values. */
-  private static final int MAX_HEAP_BYTES_PER_BYTE = 16;
-
-  /** {@code machine} is null if the load was given up at its limit of memory. */
-  private record Loaded(@Nullable StateMachine machine, long peakHeapBytes) {}
-
   private final int shard;
   private final RaftLog log;
   private final ReplicaContext context;
@@ -53,6 +39,7 @@ public final class ReplicaState {
 
   private @Nullable EntryApplier applier;
   private long appliedIndex;
+  private volatile boolean mayLead = true;
   private long generation;
   private long loadPeakHeapBytes;
 
@@ -185,14 +172,31 @@ public final class ReplicaState {
     while (appliedIndex < Math.min(commitIndex, log.getLastIndex())) {
       cachedEntries.add(log.getCachedEntry(++appliedIndex));
     }
-    long maxStateBytes =
-        context.getServices().memory().getPool(MemoryBudget.Use.STATE).getLimitBytes();
-    startLoad(
-        context.getServices().environment().backgroundExecutor(),
-        snapshotIndex,
-        positions,
-        cachedEntries,
-        maxStateBytes / LARGE_LOAD_DIVISOR);
+    StateLoad load =
+        new StateLoad(
+            shard, snapshotIndex, positions, cachedEntries, segments, context.getServices());
+    runLoadStep(load, getSerialExecutor(), load::start);
+  }
+
+  /**
+   * A follower stores entries without its state, so a shard serves once its leader has loaded. When
+   * all servers restart, each begins with the shards that need it as their leader, and of those
+   * with the ones whose first voter it is.
+   */
+  private Executor getSerialExecutor() {
+    NodeServices services = context.getServices();
+    List<Member> voters = log.getMembership(log.getLastIndex()).getVoters();
+    boolean isFirstVoter =
+        !voters.isEmpty() && voters.get(0).nodeId() == services.directory().getOwnNodeId();
+    return services.loads().getSerialExecutor(() -> (mayLead ? 2 : 0) + (isFirstVoter ? 1 : 0));
+  }
+
+  /**
+   * Reports whether the shard has no leader, and nothing is known to keep this replica from
+   * leading.
+   */
+  public void setMayLead(boolean newValue) {
+    mayLead = newValue;
   }
 
   /** Returns the largest size that the state had during a load since the last call, or 0. */
@@ -202,109 +206,36 @@ public final class ReplicaState {
     return peakBytes;
   }
 
-  /** The past peaks of several shards may not fit in the heap together, so large loads queue. */
-  private void startLoad(
-      Executor executor,
-      long snapshotIndex,
-      long[] positions,
-      List<LogEntry> cachedEntries,
-      long maxHeapBytes) {
+  private void runLoadStep(
+      StateLoad load, Executor executor, ReplicaContext.IoTask<StateLoad.Progress> step) {
     long loadGeneration = generation;
     context.runInBackground(
         executor,
-        () -> loadState(snapshotIndex, positions, cachedEntries, maxHeapBytes),
-        result -> {
-          if (loadGeneration != generation || result.isEmpty()) {
-            return;
+        step,
+        progress -> {
+          if (loadGeneration == generation) {
+            continueLoad(load, progress);
+          } else {
+            load.releaseSlot();
           }
-          StateMachine machine = result.get().machine();
-          if (machine == null && maxHeapBytes == Long.MAX_VALUE) {
-            suspend(result.get().peakHeapBytes());
-            return;
-          } else if (machine == null) {
-            startLoad(
-                context.getServices().largeLoadExecutor(),
-                snapshotIndex,
-                positions,
-                cachedEntries,
-                Long.MAX_VALUE);
-            return;
-          }
-          loadPeakHeapBytes = result.get().peakHeapBytes();
-          applier =
-              new EntryApplier(
-                  machine,
-                  machine.getStatistics(),
-                  context.getServices().environment().backgroundExecutor());
-          appliedIndex = snapshotIndex + positions.length + cachedEntries.size();
-          machine.preloadBundles();
-          onLoaded.run();
         });
   }
 
-  /**
-   * Returns nothing if a newer snapshot has replaced the one at {@code snapshotIndex}, or has freed
-   * the entries after it. Whoever published that snapshot reloads.
-   */
-  private Optional<Loaded> loadState(
-      long snapshotIndex, long[] positions, List<LogEntry> cachedEntries, long maxHeapBytes)
-      throws IOException {
-    NodeServices services = context.getServices();
-    int shardCount = services.directory().getDescriptor().shardCount();
-    LoadLimit limit = new LoadLimit(services.memory());
-    try {
-      StateMachine loaded;
-      if (snapshotIndex == 0) {
-        loaded = services.stateMachineFactory().createEmpty(shard, shardCount);
-      } else if (maxHeapBytes != Long.MAX_VALUE
-          && isSnapshotLongerThan(maxHeapBytes / MAX_HEAP_BYTES_PER_BYTE)) {
-        return Optional.of(new Loaded(null, 0));
-      } else {
-        try (InputStream input = services.snapshots().open(shard)) {
-          SnapshotFormat.Header header = SnapshotFormat.readHeader(input);
-          if (header.prefix().index() != snapshotIndex) {
-            return Optional.empty();
-          }
-          segments.handleLoaded(header.manifest());
-          loaded =
-              services.stateMachineFactory().restore(shard, shardCount, limit.limitStream(input));
-          // Verifies the end of the file now, and not only when a peer depends on this copy.
-          input.transferTo(OutputStream.nullOutputStream());
-        }
+  private void continueLoad(StateLoad load, StateLoad.Progress progress) {
+    Executor backgroundExecutor = context.getServices().environment().backgroundExecutor();
+    switch (progress) {
+      case NEEDS_REPLAY -> runLoadStep(load, backgroundExecutor, load::continueInSlot);
+      case EXCEEDS_SLOT -> runLoadStep(load, getSerialExecutor(), load::runAlone);
+      case EXCEEDS_HEAP -> suspend(load.getPeakHeapBytes());
+      case OUTDATED -> {}
+      case COMPLETE -> {
+        StateMachine machine = load.getMachine();
+        loadPeakHeapBytes = load.getPeakHeapBytes();
+        applier = new EntryApplier(machine, machine.getStatistics(), backgroundExecutor);
+        appliedIndex = load.getLastIndex();
+        machine.preloadBundles();
+        onLoaded.run();
       }
-      long peakBytes = loaded.getStatistics().estimateHeapBytes();
-      long unmeasuredBytes = 0;
-      for (int offset = 0; offset < positions.length + cachedEntries.size(); offset++) {
-        limit.checkSize(peakBytes);
-        if (peakBytes > maxHeapBytes) {
-          return Optional.of(new Loaded(null, peakBytes));
-        }
-        LogEntry entry =
-            offset < positions.length
-                ? readEntry(services.wal(), positions[offset])
-                : cachedEntries.get(offset - positions.length);
-        EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, entry);
-        segments.writeReplayedBlocks(loaded.takeSealedBlocks());
-        unmeasuredBytes += entry.getSizeBytes();
-        if (unmeasuredBytes > StateSizeEstimate.LOG_BYTES_PER_ESTIMATE) {
-          unmeasuredBytes = 0;
-          peakBytes = Math.max(peakBytes, loaded.getStatistics().estimateHeapBytes());
-        }
-      }
-      return Optional.of(new Loaded(loaded, peakBytes));
-    } catch (LoadLimit.ExceededException e) {
-      return Optional.of(new Loaded(null, e.requiredBytes));
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
-    }
-  }
-
-  private boolean isSnapshotLongerThan(long byteCount) throws IOException {
-    try (InputStream input = context.getServices().snapshots().open(shard)) {
-      input.skipNBytes(byteCount + 1);
-      return true;
-    } catch (EOFException e) {
-      return false;
     }
   }
 

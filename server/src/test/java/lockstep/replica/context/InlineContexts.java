@@ -10,6 +10,7 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
+import lockstep.memory.LoadScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
@@ -36,7 +37,7 @@ public final class InlineContexts {
       WriteAheadLog wal,
       SnapshotStore snapshots,
       Disk disk,
-      Executor largeLoadExecutor) {
+      Executor serialLoadExecutor) {
     ClusterDescriptor descriptor =
         new ClusterDescriptor(
             1,
@@ -59,7 +60,8 @@ public final class InlineContexts {
             0,
             null,
             FormatVersion.SUPPORTED);
-    MemoryBudget memory = new MemoryBudget(1L << 30, 100_000_000);
+    long maxStateBytes = 100_000_000;
+    MemoryBudget memory = new MemoryBudget(1L << 30, maxStateBytes);
     NodeEnvironment environment =
         new NodeEnvironment(
             null,
@@ -97,7 +99,7 @@ public final class InlineContexts {
             null,
             null,
             null,
-            largeLoadExecutor,
+            new LoadScheduler(serialLoadExecutor, 4, maxStateBytes),
             Map.of());
     EventLoop inlineLoop =
         createProxy(

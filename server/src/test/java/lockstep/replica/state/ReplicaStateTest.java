@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplicaStateTest {
   private static final LogEntry ENTRY = new LogEntry(1, null, new byte[1 << 20]);
 
-  private final List<Runnable> largeLoads = new ArrayList<>();
+  private final List<Runnable> serialSteps = new ArrayList<>();
 
   /** Returns a machine that takes {@code peakBytes} after its first entry, and then nothing. */
   private static StateMachine createMachine(long peakBytes) {
@@ -50,12 +50,12 @@ class ReplicaStateTest {
             WriteAheadLog.class,
             (proxy, method, arguments) ->
                 WalRecord.CODEC.encode(new WalRecord.Entry(0, 1, 0, ENTRY)));
-    return InlineContexts.createContext(factory, wal, null, null, largeLoads::add);
+    return InlineContexts.createContext(factory, wal, null, null, serialSteps::add);
   }
 
   @ParameterizedTest
-  @CsvSource({"1000000, 0", "80000000, 1"})
-  void replayThatPassesThroughALargeStateWaitsForOtherLargeLoads(long peakBytes, int queuedCount) {
+  @CsvSource({"1000000, 1", "80000000, 2"})
+  void replayThatOutgrowsTheSharedMemoryIsRepeatedAlone(long peakBytes, int serialStepCount) {
     RaftLog log = new RaftLog(new LogPrefix(0, 0, new Membership(List.of(), 0)));
     log.append(ENTRY, 0);
     log.append(ENTRY, 1);
@@ -64,8 +64,11 @@ class ReplicaStateTest {
     ReplicaState state = new ReplicaState(0, log, createContext(peakBytes), () -> {});
 
     state.reloadThrough(0, 2);
-    assertThat(largeLoads).hasSize(queuedCount);
-    largeLoads.forEach(Runnable::run);
+    for (int step = 0; step < serialStepCount; step++) {
+      assertThat(state.isLoaded()).isFalse();
+      serialSteps.remove(0).run();
+    }
+    assertThat(serialSteps).isEmpty();
     assertThat(state.isLoaded()).isTrue();
     assertThat(state.getAppliedIndex()).isEqualTo(2);
     assertThat(state.takeLoadPeakHeapBytes()).isEqualTo(peakBytes);
