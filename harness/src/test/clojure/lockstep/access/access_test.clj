@@ -324,6 +324,16 @@
     (run! (comp ls/delete! first) (into [] (ls/scan *owner* prefix)))
     (wait-until-accepted #(create-atom "further"))))
 
+(deftest a-blocking-put-waits-out-a-quota-while-its-client-drains-the-channel
+  (let [prefix (create-prefix)
+        tasks (lsa/chan *owner* (str prefix "tasks") 100)
+        _ (dotimes [id 50] (a/>!! tasks {:id id :padding kibibyte}))
+        _ (set-quota prefix (* 32 1024))
+        put (promise)]
+    (a/put! tasks {:id 50} #(deliver put %))
+    (is (= (range 51) (mapv (fn [_] (:id (doto (take-value tasks) (->> (lsa/ack! tasks))))) (range 51))))
+    (is (true? (await-value put)))))
+
 (deftest a-quota-counts-a-topic-until-its-values-are-acknowledged
   (let [prefix (create-prefix)
         topic (lsa/topic *owner* (str prefix "events") {:partitions 4})

@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import lockstep.shard.object.SizeCounter;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.topic.TopicUsage;
 
@@ -29,7 +30,7 @@ public record ShardStatistics(
     long moveCount,
     int cutCount,
     TopicUsage topics) {
-  public static final int OBJECT_OVERHEAD_BYTES = ObjectTable.OBJECT_OVERHEAD_BYTES;
+  public static final int OBJECT_OVERHEAD_BYTES = SizeCounter.OBJECT_OVERHEAD_BYTES;
   public static final int VALUE_OVERHEAD_BYTES = 64;
 
   /** Returns {@link #stateBytes} plus the approximate size of the JVM objects that hold them. */

@@ -1,5 +1,7 @@
 package lockstep.shard.access;
 
+import org.jspecify.annotations.Nullable;
+import lockstep.shard.object.SizeCounter;
 import java.io.IOException;
 import java.util.List;
 import lockstep.shard.access.AccessPolicy.Quota;
@@ -19,7 +21,7 @@ public final class AccessTable {
   private AccessPolicy policy = AccessPolicy.EMPTY;
   private GrantIndex grants = new GrantIndex(policy);
   private PrefixIndex quotaPrefixes = new PrefixIndex(List.of());
-  private long[] objectBytes = {};
+  private long[] objectBytes = {}; private @Nullable SizeCounter counter;
 
   public AccessTable(ObjectTable objects) {
     this.objects = objects;
@@ -43,7 +45,12 @@ public final class AccessTable {
     return objectBytes.clone();
   }
 
-  /** A change of the quotas' prefixes reads the name of every object. */
+  /** Returns whether {@link #copyObjectBytes} lacks objects that {@link #countStep} has not reached. */
+public boolean isCounting() { return counter != null && !counter.isComplete(); }
+
+public void countStep() { if (counter != null && !counter.isComplete()) { counter.countStep(); } }
+
+/** A change of the quotas' prefixes starts a new count. */
   public void setPolicy(AccessPolicy newPolicy) {
     List<String> prefixes = listQuotaPrefixes(newPolicy);
     boolean needsCount = !prefixes.equals(listQuotaPrefixes(policy));
@@ -52,7 +59,7 @@ public final class AccessTable {
     if (needsCount) {
       quotaPrefixes = new PrefixIndex(prefixes);
       objectBytes = new long[prefixes.size()];
-      objects.setSizeObserver(prefixes.isEmpty() ? null : this::addObjectBytes);
+      objects.stopCounting(); counter = prefixes.isEmpty() ? null : objects.startCounting(this::addObjectBytes); countStep();
     }
   }
 
@@ -73,6 +80,6 @@ public final class AccessTable {
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    setPolicy(snapshot.read(POLICY_CODEC));
+    setPolicy(snapshot.read(POLICY_CODEC)); while (isCounting()) { countStep(); }
   }
 }

@@ -57,8 +57,7 @@ public final class PrefixIndex {
     int high = prefixes.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      byte[] prefix = prefixes[middle];
-      if (Arrays.compareUnsigned(prefix, 0, prefix.length, buffer, start, end) <= 0) {
+      if (compareToName(prefixes[middle], buffer, start, end) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -76,7 +75,20 @@ public final class PrefixIndex {
   }
 
   private static boolean startsWith(byte[] buffer, int start, int end, byte[] prefix) {
-    return Arrays.equals(
-        buffer, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+    return compareToName(prefix, buffer, start, end) == 0;
+  }
+
+  /**
+   * Returns 0 if the name starts with {@code prefix}, and otherwise the order of {@code prefix}
+   * relative to it. For a few bytes this loop is faster than the JDK's vectorized comparison.
+   */
+  private static int compareToName(byte[] prefix, byte[] buffer, int start, int end) {
+    int length = Math.min(prefix.length, end - start);
+    for (int index = 0; index < length; index++) {
+      if (prefix[index] != buffer[start + index]) {
+        return Byte.compareUnsigned(prefix[index], buffer[start + index]);
+      }
+    }
+    return prefix.length - length;
   }
 }

@@ -26,13 +26,7 @@ public final class ObjectTable {
     void onWrite(ObjectWrite write);
   }
 
-  /** Gets the changes of size of the objects, each with its name in {@code buffer}. */
-  public interface SizeObserver {
-    void addBytes(byte[] buffer, int nameStart, int nameEnd, long byteCount);
-  }
-
-  /** The heap that an object takes beyond its record's content. */
-  public static final int OBJECT_OVERHEAD_BYTES = 40;
+  
 
   public final ExpiryTable expiries = new ExpiryTable();
 
@@ -41,7 +35,7 @@ public final class ObjectTable {
   private final BundleStore bundles;
   private final WatchTable watches;
   private @Nullable WriteObserver observer;
-  private @Nullable SizeObserver sizeObserver;
+  private @Nullable SizeCounter sizeCounter;
 
   public ObjectTable(BundleStore bundles, WatchTable watches) {
     this.bundles = bundles;
@@ -52,23 +46,16 @@ public final class ObjectTable {
     this.observer = observer;
   }
 
-  /** {@code newObserver} first gets the size of each present object. */
-  public void setSizeObserver(@Nullable SizeObserver newObserver) {
-    sizeObserver = newObserver;
-    for (int slot = 0; newObserver != null && slot < records.getCapacity(); slot++) {
-      byte[] record = records.getRecord(slot);
-      if (record != null) {
-        newObserver.addBytes(
-            record,
-            ObjectRecords.NAME_OFFSET,
-            ObjectRecords.getNameEnd(record),
-            OBJECT_OVERHEAD_BYTES + ObjectRecords.getContentBytes(record));
-      }
-    }
+  /** Starts a new count of the objects' sizes for {@code sizeObserver}, which replaces the last one. */
+  public SizeCounter startCounting(SizeCounter.Observer sizeObserver) {
+    sizeCounter = new SizeCounter(records, sizeObserver);
+    return sizeCounter;
   }
 
+  public void stopCounting() { sizeCounter = null; }
+
   private long estimateHeapBytes() {
-    return records.getByteCount() + (long) OBJECT_OVERHEAD_BYTES * records.getSize();
+    return records.getByteCount() + (long) SizeCounter.OBJECT_OVERHEAD_BYTES * records.getSize();
   }
 
   public int getObjectCount() {
@@ -157,12 +144,9 @@ public final class ObjectTable {
   }
 
   public void applyWrite(ObjectWrite write) {
-    long previousBytes = sizeObserver == null ? 0 : estimateHeapBytes();
+    long previousBytes = sizeCounter == null ? 0 : estimateHeapBytes();
     storeWrite(write);
-    if (sizeObserver != null && estimateHeapBytes() != previousBytes) {
-      byte[] name = write.name().getBytes();
-      sizeObserver.addBytes(name, 0, name.length, estimateHeapBytes() - previousBytes);
-    }
+    if (sizeCounter != null) { sizeCounter.countChange(write.name(), estimateHeapBytes() - previousBytes); }
     if (observer != null && observer.isObserved(write.name())) {
       observer.onWrite(write);
     }

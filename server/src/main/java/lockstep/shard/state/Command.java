@@ -508,4 +508,7 @@ public sealed interface Command {
       state.access.setPolicy(policy);
     }
   }
+
+/** Continues the count of the objects under new quotas. It changes nothing that a snapshot has. */
+@Tag(232) record CountQuotaUsage() implements Command { @Override public void applyTo(ShardState state) { state.access.countStep(); } }
 }

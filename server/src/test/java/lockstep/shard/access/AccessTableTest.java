@@ -91,9 +91,10 @@ class AccessTableTest {
     ObjectTable objects = new ObjectTable(new BundleStore(), new WatchTable());
     AccessTable table = new AccessTable(objects);
     table.setPolicy(policy);
-    for (int count = 0; count < 5000; count++) {
-      ObjectName name = ObjectName.of(drawText(random, 1, 4));
-      byte[] value = new byte[random.nextInt(300)];
+    for (int count = 0; count < 200_000; count++) {
+if (count == 150_000) { table.setPolicy(AccessPolicy.EMPTY); table.setPolicy(policy); assertThat(table.isCounting()).isTrue(); } else if (count % 5000 == 0) { table.countStep(); }
+ObjectName name = ObjectName.of(drawText(random, 1, 4) + random.nextInt(2000));
+      byte[] value = new byte[random.nextInt(100)];
       objects.applyWrite(
           objects.findObject(name) == null
               ? new ObjectWrite.Replace(
@@ -105,9 +106,9 @@ class AccessTableTest {
     long[] followed = table.copyObjectBytes();
 
     table.setPolicy(AccessPolicy.EMPTY);
-    table.setPolicy(policy);
+    table.setPolicy(policy); while (table.isCounting()) { table.countStep(); }
 
-    assertThat(table.copyObjectBytes()).isEqualTo(followed);
+assertThat(table.copyObjectBytes()).isEqualTo(followed);
     assertThat(followed[0]).isGreaterThan(objects.getByteCount()).isGreaterThan(followed[1]);
     assertThat(followed[2]).isPositive().isLessThan(followed[1]);
   }

@@ -31,8 +31,10 @@ public final class AccessGuard {
     return !table.getGrants().isEmpty();
   }
 
-  public boolean isPermitted(String principal, ObjectName name, int mask) {
-    return !hasProtectedNames() || (table.getGrants().findMask(principal, name) & mask) != 0;
+  public int findMask(String principal, ObjectName name) { return table.getGrants().findMask(principal, name); }
+
+public boolean isPermitted(String principal, ObjectName name, int mask) {
+    return !hasProtectedNames() || (findMask(principal, name) & mask) != 0;
   }
 
   public Result.@Nullable Failed findDenial(String principal, ObjectName name, int mask) {
@@ -46,7 +48,7 @@ public final class AccessGuard {
       return null;
     }
     int mask = RequiredPermissions.getMask(operation);
-    int grantedMask = table.getGrants().findMask(principal, name);
+    int grantedMask = findMask(principal, name);
     if (mask == RequiredPermissions.UNCHECKED || grantedMask == Permission.ALL) {
       return null;
     } else if (grantedMask != 0 && creations.isCreation(operation)) {
@@ -84,7 +86,7 @@ public final class AccessGuard {
 
   private Result.Failed createDenial(String principal, ObjectName name, int mask) {
     String subject =
-        table.getGrants().findMask(principal, name) == 0
+        findMask(principal, name) == 0
             ? "has no permission"
             : "lacks the permission " + Permission.formatMask(mask, " or ");
     return createDenial(principal, name, subject + " on \"" + formatName(name) + '"');

@@ -1,5 +1,6 @@
 package lockstep.shard.leader.policy;
 
+import lockstep.shard.state.Command;
 import static lockstep.shard.access.AccessPolicy.PRIMARY_SHARD;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each shard how much of each quota the others use. They report to shard 0, which answers
- * with the sums. While it is down, each shard keeps the last sums. Nothing of this is logged.
+ * with the sums. While it is down, each shard keeps the last sums. None of that is logged.
  */
 public final class UsageExchange {
   /** Any message can be lost, so each is repeated at this interval. */
@@ -53,7 +54,7 @@ public final class UsageExchange {
 
   void adoptQuotas() {
     quotas.adoptQuotas();
-    hasSums = false;
+    hasSums = false; nextMeasurementNanos = term.context.nanoTime();
     Arrays.fill(receivedBytes, null);
     Arrays.fill(sentBytes, null);
   }
@@ -86,7 +87,7 @@ public final class UsageExchange {
   void handleTick() {
     if (!quotas.hasQuotas()) {
       return;
-    }
+    } else if (table.isCounting()) { term.appendCommand(new Command.CountQuotaUsage()); return; }
     long nowNanos = term.context.nanoTime();
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + PAUSE_NANOS_PER_CHANNEL * quotas.measureUsage();

@@ -1,5 +1,6 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import lockstep.shard.access.Permission;
 import static lockstep.shard.access.Permission.MANAGE;
 import static lockstep.shard.access.Permission.PUT;
 import static lockstep.shard.access.Permission.READ;
@@ -30,6 +31,11 @@ final class TransactionAccess implements AccessCheck {
   private Result.@Nullable Failed denial;
   private boolean isSpeculative;
 
+/** The permissions that the caller has on every name that the run has resolved. */
+private int commonMask = Permission.ALL;
+
+
+
   /** The channel of the first miss, if it was one. */
   private @Nullable ObjectName missedChannel;
 
@@ -46,17 +52,16 @@ final class TransactionAccess implements AccessCheck {
 
   /** Returns whether the caller has a permission of {@code mask} on {@code name}. */
   boolean checkName(ObjectName name, int mask) {
-    if (guard.isPermitted(principal, name, mask)) {
-      return true;
-    } else if (canDeny()) {
-      denial = guard.findDenial(principal, name, mask);
+    int grantedMask = guard.findMask(principal, name);
+commonMask &= grantedMask;
+if ((grantedMask & mask) != 0) { return true; } else if (canDeny()) { denial = guard.findDenial(principal, name, mask);
     }
     return false;
   }
 
   @Override
   public boolean checkRead(ObjectName name) {
-    return checkName(name, READ.mask);
+    return (commonMask & READ.mask) != 0 || checkName(name, READ.mask);
   }
 
   @Override
@@ -84,7 +89,7 @@ final class TransactionAccess implements AccessCheck {
   /** Returns what stands of {@code evaluation}. {@code objects} has the state before the run. */
   Evaluation checkOutcome(
       Evaluation evaluation, Function<ObjectName, @Nullable StoredObject> objects) {
-    if (evaluation instanceof Evaluation.Completed completed) {
+    if (evaluation instanceof Evaluation.Completed completed && (commonMask & OBJECT_MASK) != OBJECT_MASK) {
       for (int index = 0; index < completed.writes().size() && denial == null; index++) {
         Evaluation.Write write = completed.writes().get(index);
         denial = findWriteDenial(write, objects.apply(write.name()));

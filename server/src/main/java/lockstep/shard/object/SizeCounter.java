@@ -1,0 +1,51 @@
+package lockstep.shard.object;
+
+import lockstep.protocol.ObjectName;
+
+/**
+ * Reports the size of each object once, and then each change of it. Reading a large table at once
+ * would stall its shard, so it counts in steps, by the low bits of the names' hashes.
+ */
+public final class SizeCounter {
+  /** The heap that an object takes beyond the content of its record. */
+  public static final int OBJECT_OVERHEAD_BYTES = 40;
+
+  private static final int SLICE_COUNT = 256;
+  private static final int OBJECTS_PER_STEP = 16_384;
+
+  /** Gets each size or change, with its name in a range of {@code buffer}. */
+  public interface Observer {
+    void addBytes(byte[] buffer, int nameStart, int nameEnd, long byteCount);
+  }
+
+  private final RecordTable records;
+  private final Observer observer;
+  private int countedSliceCount;
+
+  SizeCounter(RecordTable records, Observer observer) {
+    this.records = records;
+    this.observer = observer;
+  }
+
+  public boolean isComplete() {
+    return countedSliceCount == SLICE_COUNT;
+  }
+
+  /** Counts further objects, for a few milliseconds. */
+  public void countStep() {
+    int stepSliceCount = 1 + SLICE_COUNT * OBJECTS_PER_STEP / (records.getSize() + 1);
+    int end = Math.min(countedSliceCount + stepSliceCount, SLICE_COUNT);
+    records.forEachWithLowBits(SLICE_COUNT - 1, countedSliceCount, end, this::countRecord);
+    countedSliceCount = end;
+  }
+
+  private void countRecord(byte[] record) {
+    observer.addBytes(record, ObjectRecords.NAME_OFFSET, ObjectRecords.getNameEnd(record), OBJECT_OVERHEAD_BYTES + ObjectRecords.getContentBytes(record));
+  }
+
+  void countChange(ObjectName name, long byteCount) {
+    if (byteCount != 0 && (name.hashCode() & (SLICE_COUNT - 1)) < countedSliceCount) {
+      observer.addBytes(name.getBytes(), 0, name.getBytes().length, byteCount);
+    }
+  }
+}
