@@ -118,6 +118,7 @@
    :batch-take [#{:take} #(lsa/take-batch! (:channel %) 5)]
    :subscribe [#{:take} #(lsa/subscribe (:topic %) "second" {})]
    :seek [#{:take} #(lsa/seek! (:subscription %) :latest)]
+   :resize [#{:manage} #(lsa/set-buffer! (:channel %) 20)]
    :close [#{:manage} #(a/close! (:channel %))]
    :channel-ttl [#{:manage} #(ls/set-ttl! (:channel %) 60000)]
    :set-buffer [#{:manage} #(lsa/set-buffer! (:channel %) 16)]
@@ -163,18 +164,24 @@
 
 (deftest opening-needs-any-permission-and-creating-more
   (let [prefix (create-prefix [:read])
-        objects-prefix (:prefix (create-objects prefix))]
+        {:keys [channel subscription] objects-prefix :prefix} (share-handle (create-objects prefix))]
+    (is (= [{:id 1}] (map :value (lsa/peek-values channel {:state :buffered}))))
     (is (= 1 @(ls/atom *guest* (str objects-prefix "atom") 0)))
     (is (= 1 (:buffered (lsa/get-stats (lsa/chan *guest* (str objects-prefix "channel"))))))
     (is (some? (lsa/topic *guest* (str objects-prefix "topic") {})))
     (is (= (str prefix "new") (denied-name (lsa/chan *guest* (str prefix "new") 1))))
     (is (= (str prefix "new") (denied-name (lsa/topic *guest* (str prefix "new") {}))))
+    (grant-guest prefix [:write :put :manage])
+    (is (some? (denied-name (lsa/peek-values channel {:state :held}))))
     (grant-guest prefix [])
     (are [form] (some? (denied-name form))
       (ls/atom *guest* (str objects-prefix "atom") 0)
       @(ls/atom *guest* (str prefix "absent"))
       (lsa/chan *guest* (str objects-prefix "channel"))
-      (lsa/topic *guest* (str objects-prefix "topic") {}))
+      (lsa/topic *guest* (str objects-prefix "topic") {})
+      (lsa/get-stats channel)
+      (lsa/peek-values channel {:state :buffered})
+      (lsa/peek-values subscription {:state :buffered}))
     (is (= prefix (denied-name (into [] (ls/scan *guest* (subs prefix 0 (dec (count prefix))))))))))
 
 (deftest only-a-name-that-the-call-uses-is-denied

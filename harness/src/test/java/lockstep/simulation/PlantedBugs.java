@@ -33,6 +33,21 @@ final class PlantedBugs {
             "return request.lastTerm() > log.getLastTerm()",
             "return true || request.lastTerm() > log.getLastTerm()"),
         new PlantedBug(
+            "a revocation leaves the watches running",
+            "shard.leader.policy.Revocations",
+            "gateway.getSessions().forEach(watches::endDeniedWatches);",
+            ""),
+        new PlantedBug(
+            "a channel operation needs no permission",
+            "shard.leader.access.AccessGuard",
+            "return (grantedMask & mask) != 0 ? null : createDenial(principal, name, mask);",
+            "return null;"),
+        new PlantedBug(
+            "a transaction does not check the names that it reads",
+            "shard.leader.transaction.coordinator.TransactionAccess",
+            "if ((grantedMask & mask) != 0) {",
+            "if (true) {"),
+        new PlantedBug(
             "a move does not wait for the claims on its key",
             "shard.leader.ordering.Barriers",
             "if (scheduler.isAvailable(key, null)) {",

@@ -7,7 +7,9 @@ import lockstep.protocol.ObjectName;
  * run must not use the name, and its outcome is replaced.
  */
 public interface AccessCheck {
-  /** Returns whether the caller may see the value and the metadata of the available {@code name}. */
+  /**
+   * Returns whether the caller may see the value and the metadata of the available {@code name}.
+   */
   boolean checkRead(ObjectName name);
 
   /**

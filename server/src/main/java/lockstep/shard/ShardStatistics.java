@@ -1,7 +1,6 @@
 package lockstep.shard;
 
 import lockstep.shard.object.SizeCounter;
-import lockstep.shard.object.ObjectTable;
 import lockstep.shard.topic.TopicUsage;
 
 /**

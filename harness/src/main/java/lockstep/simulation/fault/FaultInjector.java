@@ -5,13 +5,17 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
+import lockstep.admin.client.AccessAdmin;
 import lockstep.admin.client.ClusterLayout;
 import lockstep.recovery.BackupFile;
 import lockstep.recovery.ClusterRestore;
+import lockstep.shard.access.AccessPolicy;
 import lockstep.simulation.cluster.ClusterProfile;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
+import lockstep.simulation.workload.AccessWorkload;
 import lockstep.simulation.workload.SimulatedWorkload;
 import lockstep.wire.FormatVersion;
 
@@ -25,6 +29,8 @@ public final class FaultInjector {
 
   /** Applies only to a release that supports two versions. */
   private static final double UPGRADE_PROBABILITY = 0.7;
+
+  private static final int POLICY_CHANGE_COUNT = 3;
 
   private final Scheduler scheduler;
   private final FaultContext context;
@@ -69,6 +75,10 @@ public final class FaultInjector {
         && scheduler.drawBoolean(UPGRADE_PROBABILITY)) {
       new RollingUpgrade(context, commands, mix, this::injectRandomFaults).runUpgrade();
     }
+    AccessWorkload access = context.workload.findAccessWorkload();
+    for (int count = 0; access != null && count < POLICY_CHANGE_COUNT; count++) {
+      changePolicy(access);
+    }
     while (scheduler.drawBoolean(COMMAND_PROBABILITY)) {
       if (scheduler.drawBoolean(0.5)) {
         new MembershipChanges(context, diskFaults, commands, mix).changeServers();
@@ -89,6 +99,19 @@ public final class FaultInjector {
         && scheduler.drawBoolean(LOST_HOME_PROBABILITY)) {
       new ForcedRecoveryFault(context, networkFaults, diskFaults, commands, mix).runOutageOfHome();
     }
+  }
+
+  private void changePolicy(AccessWorkload access) {
+    // A revocation ends all of a client's deliveries on a shard.
+    Runnable endClientFault = context.startFaultOfAllClients();
+    UnaryOperator<AccessPolicy> change = access.startChange();
+    commands.runCommand(
+        "grant",
+        mix.selectFaults(FaultMix.Impact.RESTART),
+        admin -> new AccessAdmin(admin).changePolicy(change));
+    access.finishChange();
+    endClientFault.run();
+    injectRandomFaults(scheduler.drawLogUniform(200 * MILLISECOND, SECOND));
   }
 
   private void injectRandomFaults(long duration) {

@@ -52,6 +52,17 @@ public final class AccessWorkload {
     channel = ObjectName.of(prefix + "channel");
   }
 
+  /** Deletes the channel that the workload of {@code generation} may have left in a backup. */
+  static void deleteChannel(SimulatedClient newClient, int generation) {
+    new AccessWorkload(newClient.context.scheduler, generation).deleteChannel(newClient);
+  }
+
+  /** {@code newClient} has not connected yet, and gets the owner's certificate. */
+  void deleteChannel(SimulatedClient newClient) {
+    newClient.getHost().setClientName(OWNER);
+    new AccessActions(newClient, this).changeChannel(/* isCreation= */ false);
+  }
+
   /** Returns null for the seeds whose clients have no certificates. */
   static @Nullable AccessWorkload drawWorkload(Scheduler scheduler, int generation) {
     return scheduler.drawBoolean(PROBABILITY) ? new AccessWorkload(scheduler, generation) : null;

@@ -47,6 +47,7 @@ public final class RestoreCheck {
     context = client.context;
     objects = client.objects;
     context.isFinishing = true;
+    AccessWorkload.deleteChannel(client, generation - 1);
     for (int count = 0; count < TRANSACTION_COUNT; count++) {
       TransactionBuilder transaction = new TransactionBuilder(context);
       transaction.addPredictedWrites(

@@ -149,7 +149,10 @@ final class SimulatedSnapshot implements CutHandler {
           @Override
           public void handleFailure(RequestFailure failure) {
             context.finishOperation(id);
-            context.checkFailure(failure, timeout);
+            // A scan of all names overlaps the prefix that AccessWorkload protects.
+            if (failure.kind() != RequestFailure.Kind.FORBIDDEN) {
+              context.checkFailure(failure, timeout);
+            }
           }
         });
   }

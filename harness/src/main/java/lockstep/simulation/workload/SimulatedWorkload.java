@@ -29,6 +29,7 @@ public final class SimulatedWorkload {
   private final WorkloadProfile profile;
   private final HistoryRecorder history;
   private final @Nullable TopicWorkload topics;
+  private final @Nullable AccessWorkload access;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private @Nullable BackupClient backups;
   private long commonFaultEndTime;
@@ -51,6 +52,7 @@ public final class SimulatedWorkload {
     profile = new WorkloadProfile(scheduler, generation);
     history = new HistoryRecorder(scheduler, generation);
     topics = TopicWorkload.drawWorkload(scheduler, generation, progressTimeout);
+    access = AccessWorkload.drawWorkload(scheduler, generation);
     scheduler.trace("workload", profile);
   }
 
@@ -108,6 +110,11 @@ public final class SimulatedWorkload {
     Collections.rotate(seeds, scheduler.getRandom().nextInt(seeds.size()));
     SimulatedClient client =
         new SimulatedClient(clients.size(), scheduler, network, seeds, profile, history);
+    if (access != null) {
+      client
+          .getHost()
+          .setClientName(clients.size() % 2 == 0 ? AccessWorkload.OWNER : AccessWorkload.GUEST);
+    }
     clients.add(client);
     if (scheduler.getTime() < commonFaultEndTime) {
       client.recordFault(commonFaultEndTime - scheduler.getTime());
@@ -119,6 +126,9 @@ public final class SimulatedWorkload {
   public void startClients() {
     SimulatedClient first = createClient();
     profile.channels.forEach(first.channels::createChannel);
+    if (access != null) {
+      new AccessActions(first, access).changeChannel(/* isCreation= */ true);
+    }
     waitForOperations();
     if (topics != null) {
       topics.createTopics(first);
@@ -132,6 +142,11 @@ public final class SimulatedWorkload {
       backups.startBackup();
       clients.forEach(client -> SimulatedSnapshot.scheduleSnapshots(client.context));
     }
+  }
+
+  /** Returns null unless the clients have certificates. */
+  public @Nullable AccessWorkload findAccessWorkload() {
+    return access;
   }
 
   /** Returns the last complete backup, or null. */
@@ -149,6 +164,9 @@ public final class SimulatedWorkload {
     client.scheduleBursts();
     client.lifecycle.scheduleActions();
     client.inspection.scheduleActions();
+    if (access != null) {
+      access.scheduleActions(client);
+    }
     if (topics != null) {
       topics.scheduleActions(client);
     }
@@ -196,6 +214,9 @@ public final class SimulatedWorkload {
     stopBackups();
     SimulatedClient drainer = createClient();
     clients.forEach(client -> client.context.isFinishing = true);
+    if (access != null) {
+      access.deleteChannel(drainer);
+    }
     if (backups != null) {
       SimulatedSnapshot.start(drainer.context);
     }

@@ -1,14 +1,14 @@
 package lockstep.shard.access;
 
-import org.jspecify.annotations.Nullable;
-import lockstep.shard.object.SizeCounter;
 import java.io.IOException;
 import java.util.List;
 import lockstep.shard.access.AccessPolicy.Quota;
 import lockstep.shard.object.ObjectTable;
+import lockstep.shard.object.SizeCounter;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.wire.Codec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copy of the {@link AccessPolicy}, and the size of its objects under each quota. Every
@@ -21,7 +21,8 @@ public final class AccessTable {
   private AccessPolicy policy = AccessPolicy.EMPTY;
   private GrantIndex grants = new GrantIndex(policy);
   private PrefixIndex quotaPrefixes = new PrefixIndex(List.of());
-  private long[] objectBytes = {}; private @Nullable SizeCounter counter;
+  private long[] objectBytes = {};
+  private @Nullable SizeCounter counter;
 
   public AccessTable(ObjectTable objects) {
     this.objects = objects;
@@ -45,12 +46,20 @@ public final class AccessTable {
     return objectBytes.clone();
   }
 
-  /** Returns whether {@link #copyObjectBytes} lacks objects that {@link #countStep} has not reached. */
-public boolean isCounting() { return counter != null && !counter.isComplete(); }
+  /**
+   * Returns whether {@link #copyObjectBytes} lacks objects that {@link #countStep} has not reached.
+   */
+  public boolean isCounting() {
+    return counter != null && !counter.isComplete();
+  }
 
-public void countStep() { if (counter != null && !counter.isComplete()) { counter.countStep(); } }
+  public void countStep() {
+    if (counter != null && !counter.isComplete()) {
+      counter.countStep();
+    }
+  }
 
-/** A change of the quotas' prefixes starts a new count. */
+  /** A change of the quotas' prefixes starts a new count. */
   public void setPolicy(AccessPolicy newPolicy) {
     List<String> prefixes = listQuotaPrefixes(newPolicy);
     boolean needsCount = !prefixes.equals(listQuotaPrefixes(policy));
@@ -59,7 +68,9 @@ public void countStep() { if (counter != null && !counter.isComplete()) { counte
     if (needsCount) {
       quotaPrefixes = new PrefixIndex(prefixes);
       objectBytes = new long[prefixes.size()];
-      objects.stopCounting(); counter = prefixes.isEmpty() ? null : objects.startCounting(this::addObjectBytes); countStep();
+      objects.stopCounting();
+      counter = prefixes.isEmpty() ? null : objects.startCounting(this::addObjectBytes);
+      countStep();
     }
   }
 
@@ -80,6 +91,9 @@ public void countStep() { if (counter != null && !counter.isComplete()) { counte
   }
 
   public void restore(SnapshotReader snapshot) throws IOException {
-    setPolicy(snapshot.read(POLICY_CODEC)); while (isCounting()) { countStep(); }
+    setPolicy(snapshot.read(POLICY_CODEC));
+    while (isCounting()) {
+      countStep();
+    }
   }
 }

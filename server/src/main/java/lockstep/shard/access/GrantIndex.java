@@ -9,14 +9,24 @@ import lockstep.protocol.TopicName;
 import lockstep.shard.access.AccessPolicy.Protection;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the permissions of a principal on a name. The longest protected prefix decides. */
+/**
+ * Finds the permissions of a principal on a name. The longest protected prefix decides. Not
+ * thread-safe.
+ */
 public final class GrantIndex {
   private final List<Protection> protections;
   private final PrefixIndex prefixes;
+  private final boolean isEmpty;
   private final List<Object2IntMap<String>> masksByPrefix = new ArrayList<>();
+
+  // The last lookup that ended at a prefix which no other extends. A shard's names come in runs.
+  private byte @Nullable [] lastPrefix;
+  private String lastPrincipal = "";
+  private int lastMask;
 
   public GrantIndex(AccessPolicy policy) {
     protections = policy.protections();
+    isEmpty = protections.isEmpty();
     prefixes = new PrefixIndex(protections.stream().map(Protection::prefix).toList());
     for (Protection protection : protections) {
       Object2IntMap<String> masks = new Object2IntOpenHashMap<>(protection.grants().size());
@@ -27,7 +37,7 @@ public final class GrantIndex {
 
   /** Returns whether every name is open. */
   public boolean isEmpty() {
-    return prefixes.isEmpty();
+    return isEmpty;
   }
 
   /**
@@ -35,13 +45,29 @@ public final class GrantIndex {
    * the name {@code topic/subscription}. Its topic limits it too, unless that grants takes.
    */
   public int findMask(String principal, ObjectName name) {
-    int mask = getMask(principal, prefixes.findLongest(TopicName.getOwnerBytes(name)));
+    int mask = findMask(principal, TopicName.getOwnerBytes(name));
     byte[] path = TopicName.findSubscriptionPath(name);
     if (path == null) {
       return mask;
     }
-    int pathMask = getMask(principal, prefixes.findLongest(path));
+    int pathMask = findMask(principal, path);
     return (mask & Permission.TAKE.mask) != 0 ? pathMask : pathMask & mask;
+  }
+
+  private int findMask(String principal, byte[] name) {
+    if (lastPrefix != null
+        && PrefixIndex.startsWith(name, 0, name.length, lastPrefix)
+        && principal.equals(lastPrincipal)) {
+      return lastMask;
+    }
+    int index = prefixes.findLongest(name);
+    int mask = getMask(principal, index);
+    if (index != PrefixIndex.NONE && !prefixes.hasExtension(index)) {
+      lastPrefix = prefixes.getPrefix(index);
+      lastPrincipal = principal;
+      lastMask = mask;
+    }
+    return mask;
   }
 
   /**

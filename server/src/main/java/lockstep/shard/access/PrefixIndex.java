@@ -2,7 +2,6 @@ package lockstep.shard.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,8 +21,13 @@ public final class PrefixIndex {
     }
   }
 
-  public boolean isEmpty() {
-    return prefixes.length == 0;
+  byte[] getPrefix(int index) {
+    return prefixes[index];
+  }
+
+  /** Returns whether a longer entry starts with entry {@code index}. */
+  boolean hasExtension(int index) {
+    return index + 1 < parents.length && parents[index + 1] == index;
   }
 
   /** Returns the index of the longest prefix of {@code name}, or {@link #NONE}. */
@@ -74,7 +78,7 @@ public final class PrefixIndex {
     return index;
   }
 
-  private static boolean startsWith(byte[] buffer, int start, int end, byte[] prefix) {
+  static boolean startsWith(byte[] buffer, int start, int end, byte[] prefix) {
     return compareToName(prefix, buffer, start, end) == 0;
   }
 

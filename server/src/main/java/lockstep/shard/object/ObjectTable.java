@@ -26,8 +26,6 @@ public final class ObjectTable {
     void onWrite(ObjectWrite write);
   }
 
-  
-
   public final ExpiryTable expiries = new ExpiryTable();
 
   final RecordTable records = new RecordTable();
@@ -46,13 +44,17 @@ public final class ObjectTable {
     this.observer = observer;
   }
 
-  /** Starts a new count of the objects' sizes for {@code sizeObserver}, which replaces the last one. */
+  /**
+   * Starts a new count of the objects' sizes for {@code sizeObserver}, which replaces the last one.
+   */
   public SizeCounter startCounting(SizeCounter.Observer sizeObserver) {
     sizeCounter = new SizeCounter(records, sizeObserver);
     return sizeCounter;
   }
 
-  public void stopCounting() { sizeCounter = null; }
+  public void stopCounting() {
+    sizeCounter = null;
+  }
 
   private long estimateHeapBytes() {
     return records.getByteCount() + (long) SizeCounter.OBJECT_OVERHEAD_BYTES * records.getSize();
@@ -146,7 +148,9 @@ public final class ObjectTable {
   public void applyWrite(ObjectWrite write) {
     long previousBytes = sizeCounter == null ? 0 : estimateHeapBytes();
     storeWrite(write);
-    if (sizeCounter != null) { sizeCounter.countChange(write.name(), estimateHeapBytes() - previousBytes); }
+    if (sizeCounter != null) {
+      sizeCounter.countChange(write.name(), estimateHeapBytes() - previousBytes);
+    }
     if (observer != null && observer.isObserved(write.name())) {
       observer.onWrite(write);
     }

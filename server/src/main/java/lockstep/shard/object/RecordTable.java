@@ -83,15 +83,21 @@ final class RecordTable {
     return records.length;
   }
 
-  /** Passes {@code action} each record whose hash, under {@code mask}, is from {@code start} to before {@code end}. */
-void forEachWithLowBits(int mask, int start, int end, Consumer<byte[]> action) {
-for (int slot = 0; slot < records.length; slot++) {
-// Unlike two comparisons, this one is predictable.
-if (Integer.compareUnsigned((hashes[slot] & mask) - start, end - start) < 0 && records[slot] != null) { action.accept(records[slot]); }
-}
-}
+  /**
+   * Passes {@code action} each record whose hash, under {@code mask}, is from {@code start} to
+   * before {@code end}.
+   */
+  void forEachWithLowBits(int mask, int start, int end, Consumer<byte[]> action) {
+    for (int slot = 0; slot < records.length; slot++) {
+      // Unlike two comparisons, this one is predictable.
+      if (Integer.compareUnsigned((hashes[slot] & mask) - start, end - start) < 0
+          && records[slot] != null) {
+        action.accept(records[slot]);
+      }
+    }
+  }
 
-/** Passes {@code action} each record whose first probe is at {@code bucket}. */
+  /** Passes {@code action} each record whose first probe is at {@code bucket}. */
   void forEachInBucket(int bucket, Consumer<byte[]> action) {
     int mask = records.length - 1;
     for (int slot = bucket; records[slot] != null; slot = (slot + 1) & mask) {

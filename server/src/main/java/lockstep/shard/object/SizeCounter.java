@@ -40,7 +40,11 @@ public final class SizeCounter {
   }
 
   private void countRecord(byte[] record) {
-    observer.addBytes(record, ObjectRecords.NAME_OFFSET, ObjectRecords.getNameEnd(record), OBJECT_OVERHEAD_BYTES + ObjectRecords.getContentBytes(record));
+    observer.addBytes(
+        record,
+        ObjectRecords.NAME_OFFSET,
+        ObjectRecords.getNameEnd(record),
+        OBJECT_OVERHEAD_BYTES + ObjectRecords.getContentBytes(record));
   }
 
   void countChange(ObjectName name, long byteCount) {

@@ -509,6 +509,14 @@ public sealed interface Command {
     }
   }
 
-/** Continues the count of the objects under new quotas. It changes nothing that a snapshot has. */
-@Tag(232) record CountQuotaUsage() implements Command { @Override public void applyTo(ShardState state) { state.access.countStep(); } }
+  /**
+   * Continues the count of the objects under new quotas. It changes nothing that a snapshot has.
+   */
+  @Tag(232)
+  record CountQuotaUsage() implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.access.countStep();
+    }
+  }
 }

@@ -92,8 +92,14 @@ class AccessTableTest {
     AccessTable table = new AccessTable(objects);
     table.setPolicy(policy);
     for (int count = 0; count < 200_000; count++) {
-if (count == 150_000) { table.setPolicy(AccessPolicy.EMPTY); table.setPolicy(policy); assertThat(table.isCounting()).isTrue(); } else if (count % 5000 == 0) { table.countStep(); }
-ObjectName name = ObjectName.of(drawText(random, 1, 4) + random.nextInt(2000));
+      if (count == 150_000) {
+        table.setPolicy(AccessPolicy.EMPTY);
+        table.setPolicy(policy);
+        assertThat(table.isCounting()).isTrue();
+      } else if (count % 5000 == 0) {
+        table.countStep();
+      }
+      ObjectName name = ObjectName.of(drawText(random, 1, 4) + random.nextInt(2000));
       byte[] value = new byte[random.nextInt(100)];
       objects.applyWrite(
           objects.findObject(name) == null
@@ -106,9 +112,12 @@ ObjectName name = ObjectName.of(drawText(random, 1, 4) + random.nextInt(2000));
     long[] followed = table.copyObjectBytes();
 
     table.setPolicy(AccessPolicy.EMPTY);
-    table.setPolicy(policy); while (table.isCounting()) { table.countStep(); }
+    table.setPolicy(policy);
+    while (table.isCounting()) {
+      table.countStep();
+    }
 
-assertThat(table.copyObjectBytes()).isEqualTo(followed);
+    assertThat(table.copyObjectBytes()).isEqualTo(followed);
     assertThat(followed[0]).isGreaterThan(objects.getByteCount()).isGreaterThan(followed[1]);
     assertThat(followed[2]).isPositive().isLessThan(followed[1]);
   }

@@ -31,9 +31,11 @@ public final class AccessGuard {
     return !table.getGrants().isEmpty();
   }
 
-  public int findMask(String principal, ObjectName name) { return table.getGrants().findMask(principal, name); }
+  public int findMask(String principal, ObjectName name) {
+    return table.getGrants().findMask(principal, name);
+  }
 
-public boolean isPermitted(String principal, ObjectName name, int mask) {
+  public boolean isPermitted(String principal, ObjectName name, int mask) {
     return !hasProtectedNames() || (findMask(principal, name) & mask) != 0;
   }
 

@@ -34,6 +34,9 @@ public final class QuotaGuard {
   /** A quota is nearly full once less than this fraction is free. */
   private static final int NEARLY_FULL_DIVISOR = 8;
 
+  /** More than a shard stores between two measurements. */
+  private static final long AMPLE_BYTES = 64L << 20;
+
   private final AccessTable table;
   private final Creations creations;
   private final IntArrayList pendingIndexes = new IntArrayList();
@@ -44,6 +47,8 @@ public final class QuotaGuard {
 
   /** The growth of the request that is being checked, at {@link #pendingIndexes}. */
   private long[] pendingBytes = {};
+
+  private boolean isChecking;
 
   public QuotaGuard(AccessTable table, Creations creations) {
     this.table = table;
@@ -70,11 +75,24 @@ public final class QuotaGuard {
     return remoteBytes.length > 0;
   }
 
+  /** Returns false while every quota has so much room that no request needs a check. */
+  public boolean isChecking() {
+    return isChecking;
+  }
+
+  private void updateChecking() {
+    isChecking = false;
+    for (int index = 0; index < quotas.size(); index++) {
+      isChecking |= estimateFreeBytes(index) < AMPLE_BYTES || isNearlyFull(index);
+    }
+  }
+
   /** Measures this shard's usage, and returns how many channels and partitions it has read. */
   public int measureUsage() {
     localBytes = table.copyObjectBytes();
     Arrays.fill(admittedBytes, 0);
     if (!hasQuotas()) {
+      isChecking = false;
       return 0;
     }
     for (Channel channel : creations.channelTable().getChannels()) {
@@ -90,6 +108,7 @@ public final class QuotaGuard {
     for (Partition partition : creations.topicTable().getPartitions()) {
       addLocalBytes(partition.getName(), partition.countBytes());
     }
+    updateChecking();
     return creations.channelTable().getChannelCount()
         + creations.topicTable().getPartitions().size();
   }
@@ -107,6 +126,7 @@ public final class QuotaGuard {
 
   public void setRemoteBytes(long[] byteCounts) {
     remoteBytes = byteCounts;
+    updateChecking();
   }
 
   /** Returns the room under quota {@code index}, which is negative if that is exceeded. */
@@ -119,17 +139,23 @@ public final class QuotaGuard {
 
   /** Returns whether any quota of {@code name} has little room, or none. */
   public boolean isNearlyFull(ObjectName name) {
-    for (int index = findQuota(name); index != PrefixIndex.NONE; index = findOuterQuota(index)) {
-      if (estimateFreeBytes(index) <= quotas.get(index).maxBytes() / NEARLY_FULL_DIVISOR) {
+    for (int index = isChecking ? findQuota(name) : PrefixIndex.NONE;
+        index != PrefixIndex.NONE;
+        index = findOuterQuota(index)) {
+      if (isNearlyFull(index)) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean isNearlyFull(int index) {
+    return estimateFreeBytes(index) <= quotas.get(index).maxBytes() / NEARLY_FULL_DIVISOR;
+  }
+
   /** Admits the growth of {@code operation}, or returns why a quota refuses it. */
   public Result.@Nullable Failed admitOperation(Operation.ChannelOperation operation) {
-    if (!hasQuotas()) {
+    if (!isChecking) {
       return null;
     }
     ObjectName name = operation.channel();
@@ -197,9 +223,7 @@ public final class QuotaGuard {
   }
 
   private int findQuota(ObjectName name) {
-    return hasQuotas()
-        ? table.getQuotaPrefixes().findLongest(TopicName.getOwnerBytes(name))
-        : PrefixIndex.NONE;
+    return table.getQuotaPrefixes().findLongest(TopicName.getOwnerBytes(name));
   }
 
   private int findOuterQuota(int index) {

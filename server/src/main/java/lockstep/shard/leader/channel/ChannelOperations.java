@@ -1,7 +1,5 @@
 package lockstep.shard.leader.channel;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Iterator;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
@@ -195,7 +193,7 @@ public final class ChannelOperations implements ChannelListener {
     if (gateway.tryDenyDeferredRequest(session, sequence, operation.channel(), operation)) {
       return;
     } else if (operation instanceof Operation.PeekValues peek) {
-      peekValues(sessionId, sequence, peek);
+      peekValues(session, sequence, peek);
       return;
     }
     Claim stuckClaim = channelChanges.findStuckClaim(operation);
@@ -226,11 +224,17 @@ public final class ChannelOperations implements ChannelListener {
   }
 
   /** Only the leader knows the present time and the hosts, so it logs the result. */
-  private void peekValues(long sessionId, long sequence, Operation.PeekValues peek) {
+  private void peekValues(LeaderSession session, long sequence, Operation.PeekValues peek) {
     RunningRequest read =
-        peeker.peekValues(peek, result -> term.rejectRequest(sessionId, sequence, result));
+        peeker.peekValues(
+            peek,
+            result -> {
+              // A listing that has waited for a file can include later values.
+              if (!gateway.tryDenyDeferredRequest(session, sequence, peek.channel(), peek)) {
+                term.rejectRequest(session.getId(), sequence, result);
+              }
+            });
     if (read != null) {
-      LeaderSession session = requireNonNull(gateway.findSession(sessionId));
       gateway.deferRequest(session, sequence, read);
       session.countRunningRequest(sequence, ValueListing.MAX_BYTES, term.context.nanoTime());
     }

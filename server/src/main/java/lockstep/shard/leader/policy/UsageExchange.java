@@ -1,6 +1,5 @@
 package lockstep.shard.leader.policy;
 
-import lockstep.shard.state.Command;
 import static lockstep.shard.access.AccessPolicy.PRIMARY_SHARD;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,6 +10,7 @@ import lockstep.shard.access.AccessTable;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.leader.access.QuotaGuard;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.state.Command;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,8 @@ public final class UsageExchange {
 
   void adoptQuotas() {
     quotas.adoptQuotas();
-    hasSums = false; nextMeasurementNanos = term.context.nanoTime();
+    hasSums = false;
+    nextMeasurementNanos = term.context.nanoTime();
     Arrays.fill(receivedBytes, null);
     Arrays.fill(sentBytes, null);
   }
@@ -87,7 +88,10 @@ public final class UsageExchange {
   void handleTick() {
     if (!quotas.hasQuotas()) {
       return;
-    } else if (table.isCounting()) { term.appendCommand(new Command.CountQuotaUsage()); return; }
+    } else if (table.isCounting()) {
+      term.appendCommand(new Command.CountQuotaUsage());
+      return;
+    }
     long nowNanos = term.context.nanoTime();
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + PAUSE_NANOS_PER_CHANNEL * quotas.measureUsage();

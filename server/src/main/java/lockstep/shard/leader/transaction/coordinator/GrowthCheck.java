@@ -131,7 +131,7 @@ final class GrowthCheck {
   /** Admits the growth of {@code completed}, or returns why a quota refuses it. */
   private static Result.@Nullable Failed admitToQuotas(
       QuotaGuard quotas, Evaluation.Completed completed, TransactionView view) {
-    if (!quotas.hasQuotas()) {
+    if (!quotas.isChecking()) {
       return null;
     }
     for (int index = 0; index < completed.writes().size(); index++) {

@@ -1,6 +1,5 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import lockstep.shard.access.Permission;
 import static lockstep.shard.access.Permission.MANAGE;
 import static lockstep.shard.access.Permission.PUT;
 import static lockstep.shard.access.Permission.READ;
@@ -8,12 +7,13 @@ import static lockstep.shard.access.Permission.WRITE;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import lockstep.evaluation.AccessCheck;
 import lockstep.evaluation.Evaluation;
+import lockstep.evaluation.TransactionInput;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.shard.access.Permission;
 import lockstep.shard.leader.access.AccessGuard;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +31,8 @@ final class TransactionAccess implements AccessCheck {
   private Result.@Nullable Failed denial;
   private boolean isSpeculative;
 
-/** The permissions that the caller has on every name that the run has resolved. */
-private int commonMask = Permission.ALL;
-
-
+  /** The permissions that the caller has on every name that the run has resolved. */
+  private int commonMask = Permission.ALL;
 
   /** The channel of the first miss, if it was one. */
   private @Nullable ObjectName missedChannel;
@@ -53,8 +51,11 @@ private int commonMask = Permission.ALL;
   /** Returns whether the caller has a permission of {@code mask} on {@code name}. */
   boolean checkName(ObjectName name, int mask) {
     int grantedMask = guard.findMask(principal, name);
-commonMask &= grantedMask;
-if ((grantedMask & mask) != 0) { return true; } else if (canDeny()) { denial = guard.findDenial(principal, name, mask);
+    commonMask &= grantedMask;
+    if ((grantedMask & mask) != 0) {
+      return true;
+    } else if (canDeny()) {
+      denial = guard.findDenial(principal, name, mask);
     }
     return false;
   }
@@ -86,13 +87,13 @@ if ((grantedMask & mask) != 0) { return true; } else if (canDeny()) { denial = g
     return denial == null && !isSpeculative;
   }
 
-  /** Returns what stands of {@code evaluation}. {@code objects} has the state before the run. */
-  Evaluation checkOutcome(
-      Evaluation evaluation, Function<ObjectName, @Nullable StoredObject> objects) {
-    if (evaluation instanceof Evaluation.Completed completed && (commonMask & OBJECT_MASK) != OBJECT_MASK) {
+  /** Returns what stands of {@code evaluation}. {@code input} is that of the run. */
+  Evaluation checkOutcome(Evaluation evaluation, TransactionInput input) {
+    if (evaluation instanceof Evaluation.Completed completed
+        && (commonMask & OBJECT_MASK) != OBJECT_MASK) {
       for (int index = 0; index < completed.writes().size() && denial == null; index++) {
         Evaluation.Write write = completed.writes().get(index);
-        denial = findWriteDenial(write, objects.apply(write.name()));
+        denial = findWriteDenial(write, input.getObject(write.name()));
       }
     }
     if (denial != null) {

@@ -195,7 +195,7 @@ final class TransactionView implements TransactionInput {
 
   /** Returns what stands of {@code evaluation}, a run on this view. */
   Evaluation checkAccess(Evaluation evaluation) {
-    return permissions == null ? evaluation : permissions.checkOutcome(evaluation, this::getObject);
+    return permissions == null ? evaluation : permissions.checkOutcome(evaluation, this);
   }
 
   private boolean isDenied(ObjectName name, int mask) {

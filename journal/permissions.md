@@ -1,0 +1,45 @@
+# Permissions and quotas
+
+## Problem
+
+Any client could read, change or delete every object, and one team could fill the heap for all. [docs/permissions.md](../docs/permissions.md) describes the result.
+The constraints: no request may depend on one shard, every route to a name needs a check, and the check may cost a dispatch task at most 1%.
+
+## Decisions
+
+| Subject | Decision | Rejected |
+|---|---|---|
+| Distribution | Shard 0 gives revisions, and exchanges whole copies with each shard. The higher revision prevails, so either side regains what `force` has lost. After `force`, shard 0 continues its revisions in the new epoch | The command pushes to each shard: an interrupted command, a shard that is down and a forced shard would each stay behind for good |
+| A change | The command reads the policy, changes it, and sends it with the revision that it read, until shard 0 has a policy that the change leaves equal | A log command per kind of change: it needs a reply to tell a lost one from a repeated one |
+| Completeness | One table lists every kind of request. An unlisted kind needs all permissions, and fails a test | An exhaustive `switch` on sealed types needs Java 21 |
+| Transactions | The coordinator checks each name that a run resolves. The principal travels with a forwarded call | A check of the prediction at the origin denies unused names, and misses stored handles |
+| `write` without `read` | `read` is checked where a stored value is decoded, so `reset!` works and `swap!` does not | `write` implies `read`: a grant would mean more than it says |
+| Scans | Denied whole if the prefix overlaps an unreadable one | A filter gives a wrong total with no error |
+| Revoked takers | The existing `ExpireTaker`, after which a client asks again and is denied. It also returns that session's other deliveries on the shard | A revocation per channel needs new messages and client states, for a rare event |
+| Revoked watches | The leader stops the events and tells the client, which removes the watch | Removing it in the log: a client that was absent during a revocation and a new grant would see a deletion |
+| Usage | Every replica follows the sizes of objects, and the leader reads those of channels and topics at a tick. Shards exchange sums as hints | A share of the quota per shard refuses a single channel at a sixteenth of it |
+
+## Routes that the first design missed
+
+- **A validator runs in the writer's transaction.** With the writer's permissions, one team could put a validator on a shared object that deletes the next writer's data.
+  A stored validator now records its author. A lazy sequence that it stores, returns or throws would run later with the writer's permissions, so it may write nothing, and its result is reduced to a boolean.
+  A stored comparator is the same route, and has no author.
+- **`Attach` resumes any name** from the shard's buffer of events, also one that only other sessions watch. The positions are checked like a new watch.
+- **Reads and watches wait** for grants, and would return a value that was written after the revocation. They are checked again after each wait.
+- **A denied name after a miss** must not join the missing keys, because acquiring it never makes it available. The first version looped when a full channel was the only other miss.
+- **A take from a subscription** took a denial for the end of a partition, found the partition alive, and asked again forever.
+
+## Cost
+
+Share of the servers' CPU samples, without the JIT compiler, in `bench dispatch` on 3 servers and 16 shards with TLS, 4 protected prefixes and a quota of 2 GiB.
+Each row is one profile of 12 s on a shared machine, so a figure is good to about a tenth of itself. The two had different numbers of cores.
+
+| Version | Grants | Quota | Total |
+|---|---|---|---|
+| One lookup per name; each request's growth is computed | 0.83% | 0.93% | 1.76% |
+| The last prefix and principal are remembered; growth is computed only while a quota has less than 64 MiB or an eighth free | 0.66% | 0.28% | 0.94% |
+
+Without a policy a check is a test of one flag, and no message is added. That was not measured by itself. With TLS a forwarded call carries its principal either way.
+
+A new quota must count the present objects. One pass took about 50 ms for 125,000 objects and 250 ms for a million, on every shard at once.
+In logged steps, one per tick, the longest took 11 ms and 27 ms.
