@@ -68,6 +68,9 @@ final class SimulatedScan implements PageHandler {
   @Override
   public void handleFailure(RequestFailure failure) {
     context.finishOperation(id);
-    context.checkFailure(failure, timeout);
+    // A scan of all names overlaps the prefix that AccessWorkload protects.
+    if (failure.kind() != RequestFailure.Kind.FORBIDDEN || request.prefix().length > 0) {
+      context.checkFailure(failure, timeout);
+    }
   }
 }

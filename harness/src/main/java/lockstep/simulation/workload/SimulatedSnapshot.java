@@ -149,10 +149,7 @@ final class SimulatedSnapshot implements CutHandler {
           @Override
           public void handleFailure(RequestFailure failure) {
             context.finishOperation(id);
-            // A scan of all names overlaps the prefix that AccessWorkload protects.
-            if (failure.kind() != RequestFailure.Kind.FORBIDDEN) {
-              context.checkFailure(failure, timeout);
-            }
+            context.checkFailure(failure, timeout);
           }
         });
   }
