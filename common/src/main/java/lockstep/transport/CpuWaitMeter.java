@@ -1,6 +1,7 @@
 package lockstep.transport;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 
 /** Measures the share of their turns in which the threads of a pool have no CPU. Thread-safe. */
@@ -9,6 +10,8 @@ final class CpuWaitMeter {
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final int AVERAGED_SAMPLE_COUNT = 8;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private volatile double waitShare;
 
@@ -36,7 +39,7 @@ final class CpuWaitMeter {
 
     void sampleIfDue() {
       if (turnNanos >= SAMPLE_NANOS) {
-        long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
         addSample(1 - (double) (cpuNanos - lastCpuNanos) / turnNanos);
         lastCpuNanos = cpuNanos;
         turnNanos = 0;

@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rules of a {@link LoopPool}: which loop gets the next turn, and when another thread is
  * needed. A cycle is one turn of the network loop, and the turns that it causes. The next cycle
- * starts when those have ended, or at the cycle's deadline. A thread is added only for work that
- * would end after {@link #TARGET_NANOS}, so a light load has no hand-off, and a heavy one has large
- * batches. journal/loop-pool.md has the measurements. Not thread-safe.
+ * starts when those have ended, or at the cycle's deadline. That is in proportion to the network
+ * loop's turn, which is the cost that a longer cycle would spread. A thread is added only for work
+ * that would miss the target, a part of the deadline, so a light load has no hand-off, and a heavy
+ * one has large batches. journal/loop-pool.md has the measurements. Not thread-safe.
  */
 final class CycleScheduler<T extends CycleScheduler.Loop> {
-  /** The time after which the next cycle starts, even if turns of this one have not ended. */
+  /** The bounds of the time after which the next cycle starts, even if turns have not ended. */
+  static final long MIN_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
   static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
 
   /** Well before the deadline, because the output of a turn that misses it waits a whole cycle. */
-  static final long TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  static final long MAX_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
   /** A longer turn, such as a slow function, delays no cycle and is not counted as using a core. */
   static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -30,7 +33,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
     /** Whether its turns mostly wait for the disk. They start first, and delay no cycle. */
     final boolean isBlocking;
 
-    /** A moving average of its turns, from 1 to {@link #TARGET_NANOS}. */
+    /** A moving average of its turns, from 1 to {@link #MAX_TARGET_NANOS}. */
     long expectedNanos = 1;
 
     long startNanos;
@@ -46,6 +49,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
   private final List<T> runningLoops = new ArrayList<>();
   private long readyNanos;
   private long cycleStartNanos;
+  private long cycleNanos = MIN_CYCLE_NANOS;
 
   /** Whether the network loop has had its turn, and waits for the end of the cycle. */
   private boolean isCycleOpen = true;
@@ -53,7 +57,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
   CycleScheduler(T network, int coreCount, long nowNanos) {
     this.network = network;
     this.coreCount = coreCount;
-    cycleStartNanos = nowNanos - MAX_CYCLE_NANOS;
+    cycleStartNanos = nowNanos - cycleNanos;
   }
 
   /** Queues a turn of {@code loop}, which is neither queued nor running. */
@@ -87,12 +91,13 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
     loop.startNanos = nowNanos;
     if (loop.equals(network)) {
       cycleStartNanos = nowNanos;
+      cycleNanos = Math.min(MIN_CYCLE_NANOS + 2 * network.expectedNanos, MAX_CYCLE_NANOS);
     }
   }
 
   void finishTurn(T loop, long nowNanos) {
     runningLoops.remove(loop);
-    long turnNanos = Math.max(1, Math.min(nowNanos - loop.startNanos, TARGET_NANOS));
+    long turnNanos = Math.max(1, Math.min(nowNanos - loop.startNanos, MAX_TARGET_NANOS));
     loop.expectedNanos += (turnNanos - loop.expectedNanos) / AVERAGED_TURN_COUNT;
     isCycleOpen |= loop.equals(network);
   }
@@ -109,12 +114,12 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
 
   /** Returns the time until the deadline of the open cycle, or 0 if there is none. */
   long getRemainingNanos(long nowNanos) {
-    return isCycleOpen ? Math.max(0, cycleStartNanos + MAX_CYCLE_NANOS - nowNanos) : 0;
+    return isCycleOpen ? Math.max(0, cycleStartNanos + cycleNanos - nowNanos) : 0;
   }
 
   private boolean isNextCycleDue(long nowNanos) {
     return isCycleOpen
-        && (nowNanos - cycleStartNanos >= MAX_CYCLE_NANOS
+        && (nowNanos - cycleStartNanos >= cycleNanos
             || (readyLoops.isEmpty() && countActiveTurns(nowNanos) == 0));
   }
 
@@ -124,11 +129,12 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
    * @param wakingCount the threads that will soon call {@link #startTurn}
    */
   boolean needsThread(long nowNanos, int wakingCount) {
-    long spareNanos = wakingCount * TARGET_NANOS;
+    long targetNanos = cycleNanos * MAX_TARGET_NANOS / MAX_CYCLE_NANOS;
+    long spareNanos = wakingCount * targetNanos;
     for (int index = 0; index < runningLoops.size(); index++) {
       T loop = runningLoops.get(index);
       long remainingNanos = Math.max(0, loop.startNanos + loop.expectedNanos - nowNanos);
-      spareNanos += Math.max(0, cycleStartNanos + TARGET_NANOS - nowNanos - remainingNanos);
+      spareNanos += Math.max(0, cycleStartNanos + targetNanos - nowNanos - remainingNanos);
     }
     if (readyNanos + (isNextCycleDue(nowNanos) ? 1 : 0) <= spareNanos) {
       return false;

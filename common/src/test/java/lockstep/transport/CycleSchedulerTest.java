@@ -1,28 +1,30 @@
 package lockstep.transport;
 
 import static lockstep.transport.CycleScheduler.MAX_CYCLE_NANOS;
+import static lockstep.transport.CycleScheduler.MAX_TARGET_NANOS;
 import static lockstep.transport.CycleScheduler.STALL_NANOS;
-import static lockstep.transport.CycleScheduler.TARGET_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import lockstep.transport.CycleScheduler.Loop;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each test starts in a turn of the network loop, at time 0, on two cores. */
+/** Each test starts at time 0, on two cores, at the end of the network turn of a longest cycle. */
 class CycleSchedulerTest {
   private final Loop network = new Loop(/* isBlocking= */ false);
   private final CycleScheduler<Loop> scheduler = new CycleScheduler<>(network, 2, 0);
 
   @BeforeEach
   void startCycle() {
+    network.expectedNanos = MAX_TARGET_NANOS;
     assertThat(scheduler.startTurn(0)).isSameAs(network);
+    network.expectedNanos = 1;
   }
 
   @Test
   void oneThreadRunsALightCycleAndStartsTheNextAtOnce() {
-    Loop shard = addLoop(TARGET_NANOS / 4, false);
-    Loop wal = addLoop(TARGET_NANOS / 4, true);
+    Loop shard = addLoop(MAX_TARGET_NANOS / 4, false);
+    Loop wal = addLoop(MAX_TARGET_NANOS / 4, true);
     assertThat(scheduler.needsThread(0, 0)).isFalse();
     scheduler.finishTurn(network, 1);
     for (Loop loop : new Loop[] {wal, shard}) {
@@ -36,11 +38,11 @@ class CycleSchedulerTest {
 
   @Test
   void addsAThreadForEachCycleOfWorkUpToTheCoreCount() {
-    addLoop(TARGET_NANOS * 3 / 4, false);
-    addLoop(TARGET_NANOS * 3 / 4, false);
+    addLoop(MAX_TARGET_NANOS * 3 / 4, false);
+    addLoop(MAX_TARGET_NANOS * 3 / 4, false);
     assertThat(scheduler.needsThread(0, 0)).isTrue();
     assertThat(scheduler.needsThread(0, 1)).isFalse();
-    addLoop(TARGET_NANOS, false);
+    addLoop(MAX_TARGET_NANOS, false);
     assertThat(scheduler.needsThread(0, 1)).isFalse();
     addLoop(1, true);
     assertThat(scheduler.needsThread(0, 1)).isTrue();
@@ -48,7 +50,7 @@ class CycleSchedulerTest {
 
   @Test
   void freeThreadWaitsForARunningTurnUntilTheDeadline() {
-    Loop shard = addLoop(TARGET_NANOS, false);
+    Loop shard = addLoop(MAX_TARGET_NANOS, false);
     assertThat(scheduler.trySuspendNetwork()).isFalse();
     scheduler.finishTurn(network, 0);
     assertThat(scheduler.startTurn(0)).isSameAs(shard);
@@ -60,8 +62,20 @@ class CycleSchedulerTest {
   }
 
   @Test
+  void deadlineIsShortWhileTheNetworkLoopCostsLittle() {
+    network.expectedNanos = 10;
+    scheduler.finishTurn(network, 10);
+    assertThat(scheduler.startTurn(0)).isSameAs(network);
+    scheduler.finishTurn(network, 10);
+    Loop shard = addLoop(MAX_TARGET_NANOS, false);
+    assertThat(scheduler.startTurn(10)).isSameAs(shard);
+    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 19)).isNull();
+    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 20)).isSameAs(network);
+  }
+
+  @Test
   void syncDelaysNoCycle() {
-    Loop wal = addLoop(TARGET_NANOS, true);
+    Loop wal = addLoop(MAX_TARGET_NANOS, true);
     scheduler.finishTurn(network, 0);
     assertThat(scheduler.startTurn(0)).isSameAs(wal);
     assertThat(scheduler.needsThread(0, 0)).isTrue();

@@ -13,8 +13,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a follower acknowledges entries before they are synced",
             "raft.FollowerRole",
-            "acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());",
-            "acknowledgedIndex = matchIndex;"),
+            "state.host.sendAfterSync(",
+            "state.send("),
         new PlantedBug(
             "the leader counts its own unsynced entries",
             "raft.LeaderRole",

@@ -155,6 +155,16 @@ public final class Exchange {
     }
   }
 
+  /** Reports a sync of the WAL. Thread-safe. */
+  public void handleSynced() {
+    for (Outlet outlet : outletsByNode.values()) {
+      if (!outlet.heldEnvelopes.isEmpty()) {
+        handleOutput(/* hasMessages= */ true, /* hasRecords= */ false);
+        return;
+      }
+    }
+  }
+
   private void collectOutput() {
     isOutputTaskQueued.set(false);
     requestCycle();
@@ -176,6 +186,7 @@ public final class Exchange {
     splitter.startLoops();
     for (int index = 0; index < peerOutlets.size(); index++) {
       Outlet outlet = peerOutlets.get(index);
+      outlet.heldEnvelopes.release(wal.getSyncedPosition(), outlet.mailbox);
       for (WireWriter chunk; (chunk = outlet.mailbox.poll()) != null; ) {
         sendFrame(Objects.requireNonNull(outlet.connection), chunk);
       }

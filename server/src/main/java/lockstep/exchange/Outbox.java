@@ -59,13 +59,29 @@ public final class Outbox {
     if (buffer == null) {
       return discarded;
     }
+    markUsed(buffer);
+    bodyOffset = startEnvelope(buffer.writer, kind, address);
+    return buffer.writer;
+  }
+
+  /**
+   * Sends an envelope to another node once the WAL is durable beyond {@code position}, unless the
+   * connection changes first. Later envelopes may overtake it.
+   */
+  public void sendAfterSync(int nodeId, long position, MessageKind kind, int address, byte[] body) {
+    Buffer buffer = buffersByNode.get(nodeId);
+    if (buffer != null) {
+      markUsed(buffer);
+      buffer.outlet.heldEnvelopes.add(position, kind, address, body);
+    }
+  }
+
+  private void markUsed(Buffer buffer) {
     if (!buffer.isListed) {
       buffer.isListed = true;
       usedBuffers.add(buffer);
       onFirstMessage.run();
     }
-    bodyOffset = startEnvelope(buffer.writer, kind, address);
-    return buffer.writer;
   }
 
   public void finishMessage() {

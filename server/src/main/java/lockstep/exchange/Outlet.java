@@ -19,6 +19,7 @@ final class Outlet {
   final @Nullable Connection connection;
 
   final Mailbox mailbox = new Mailbox();
+  final HeldEnvelopes heldEnvelopes = new HeldEnvelopes();
   private volatile boolean isClosed;
 
   Outlet(long id, int nodeId, @Nullable Connection connection) {

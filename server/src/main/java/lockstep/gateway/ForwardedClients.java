@@ -1,14 +1,12 @@
 package lockstep.gateway;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.memory.MemoryBudget;
@@ -54,6 +52,15 @@ public final class ForwardedClients {
     }
   }
 
+  /** The open clients of one gateway. */
+  private static final class GatewayClients {
+    /** Those that have sent this loop nothing, and so cost its ticks nothing. */
+    final Long2ObjectMap<ClientEvent.Opened> unusedClients = new Long2ObjectOpenHashMap<>();
+
+    final Long2ObjectMap<ForwardedClient> clients = new Long2ObjectLinkedOpenHashMap<>();
+    long lastEventNanos;
+  }
+
   private final Host host;
   private final ClientScheduler scheduler;
 
@@ -63,10 +70,8 @@ public final class ForwardedClients {
   private final ClientScheduler.Share slowCallShare;
   private boolean isSlowCallRunning;
   private @Nullable DisconnectionGroup disconnectionGroup;
-  private final Int2ObjectMap<Long2ObjectMap<ForwardedClient>> clientsByGateway =
+  private final Int2ObjectMap<GatewayClients> clientsByGateway =
       new Int2ObjectLinkedOpenHashMap<>();
-
-  private final Int2LongMap lastEventNanosByGateway = new Int2LongOpenHashMap();
 
   public ForwardedClients(Host host) {
     this.host = host;
@@ -89,9 +94,9 @@ public final class ForwardedClients {
 
   /** Forgets the clients of a gateway whose connection has changed. They may still be alive. */
   public void removeGateway(int gatewayNodeId) {
-    Long2ObjectMap<ForwardedClient> clients = clientsByGateway.remove(gatewayNodeId);
-    if (clients != null) {
-      clients.values().forEach(client -> client.close(/* hasDisconnected= */ false));
+    GatewayClients gateway = clientsByGateway.remove(gatewayNodeId);
+    if (gateway != null) {
+      gateway.clients.values().forEach(client -> client.close(/* hasDisconnected= */ false));
     }
   }
 
@@ -120,33 +125,30 @@ public final class ForwardedClients {
 
   public void handleTick() {
     scheduler.handleTick();
-    forEachClient(ForwardedClient::handleTick);
-    // With a long failure timeout, the clients of a gateway that is cut off would expire first.
-    clientsByGateway.forEach(
-        (gatewayNodeId, clients) -> {
-          if (host.nanoTime() - lastEventNanosByGateway.get((int) gatewayNodeId)
-              > GATEWAY_SILENCE_NANOS) {
-            clients.values().forEach(ForwardedClient::markActive);
-          }
-        });
-  }
-
-  public void forEachClient(Consumer<ForwardedClient> action) {
-    clientsByGateway.values().forEach(clients -> clients.values().forEach(action));
+    for (GatewayClients gateway : clientsByGateway.values()) {
+      gateway.clients.values().forEach(ForwardedClient::handleTick);
+      // With a long failure timeout, the clients of a gateway that is cut off would expire first.
+      if (host.nanoTime() - gateway.lastEventNanos > GATEWAY_SILENCE_NANOS) {
+        gateway.clients.values().forEach(ForwardedClient::markActive);
+      }
+    }
   }
 
   private void handleEvent(int gatewayNodeId, ClientEvent event) {
-    lastEventNanosByGateway.put(gatewayNodeId, host.nanoTime());
+    GatewayClients gateway =
+        clientsByGateway.computeIfAbsent(gatewayNodeId, (int unused) -> new GatewayClients());
+    gateway.lastEventNanos = host.nanoTime();
     if (event instanceof ClientEvent.Opened opened) {
-      clientsByGateway
-          .computeIfAbsent(gatewayNodeId, (int unused) -> new Long2ObjectLinkedOpenHashMap<>())
-          .put(opened.clientId(), new ForwardedClient(host, scheduler, gatewayNodeId, opened));
+      gateway.unusedClients.put(opened.clientId(), opened);
     } else if (event instanceof ClientEvent.Closed closed) {
       disconnectClient(getClient(gatewayNodeId, closed.clientId()));
-      clientsByGateway.get(gatewayNodeId).remove(closed.clientId());
-    } else {
+      gateway.clients.remove(closed.clientId());
+    } else if (!gateway.clients.isEmpty()) {
       for (long clientId : ((ClientEvent.Active) event).clientIds()) {
-        getClient(gatewayNodeId, clientId).markActive();
+        ForwardedClient client = gateway.clients.get(clientId);
+        if (client != null) {
+          client.markActive();
+        }
       }
     }
   }
@@ -161,11 +163,16 @@ public final class ForwardedClients {
   }
 
   private ForwardedClient getClient(int gatewayNodeId, long clientId) {
-    Long2ObjectMap<ForwardedClient> clients = clientsByGateway.get(gatewayNodeId);
-    ForwardedClient client = clients == null ? null : clients.get(clientId);
-    if (client == null) {
+    GatewayClients gateway = clientsByGateway.get(gatewayNodeId);
+    ForwardedClient client = gateway == null ? null : gateway.clients.get(clientId);
+    if (client != null) {
+      return client;
+    } else if (gateway == null || !gateway.unusedClients.containsKey(clientId)) {
       throw new MalformedDataException("client " + clientId + " has not been opened");
     }
+    ClientEvent.Opened opened = gateway.unusedClients.remove(clientId);
+    client = new ForwardedClient(host, scheduler, gatewayNodeId, opened);
+    gateway.clients.put(clientId, client);
     return client;
   }
 }

@@ -15,7 +15,10 @@ final class FollowerRole implements Role {
   private @Nullable ReplicaAddress leader;
   private long lastContactNanos;
   private long matchIndex;
+
+  /** The highest index whose acknowledgement the host was given to send after a sync. */
   private long acknowledgedIndex;
+
   private long readRound;
 
   FollowerRole(RaftState state) {
@@ -58,9 +61,7 @@ final class FollowerRole implements Role {
     }
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
     state.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
-    if (entries.isEmpty() || log.getSyncedIndex() >= matchIndex) {
-      sendAcknowledgement(source);
-    }
+    sendAcknowledgement(source, /* isHeartbeat= */ entries.isEmpty());
   }
 
   void handleSnapshotRequired(ReplicaAddress source, SnapshotRequired message) {
@@ -72,12 +73,15 @@ final class FollowerRole implements Role {
     } else {
       state.host.fetchSnapshot(source.nodeId());
     }
-    sendAcknowledgement(source);
+    sendAcknowledgement(source, /* isHeartbeat= */ true);
   }
 
-  void handleSynced() {
-    if (leader != null && Math.min(matchIndex, log.getSyncedIndex()) > acknowledgedIndex) {
-      sendAcknowledgement(leader);
+  /**
+   * Reports that the acknowledgements for {@code nodeId} that awaited a sync may have been lost.
+   */
+  void handleNodeConnected(int nodeId) {
+    if (leader != null && leader.nodeId() == nodeId) {
+      acknowledgedIndex = 0;
     }
   }
 
@@ -101,11 +105,24 @@ final class FollowerRole implements Role {
     state.appendEntry(entry);
   }
 
-  private void sendAcknowledgement(ReplicaAddress target) {
-    acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());
-    state.send(
-        target,
-        new AppendAccepted(
-            state.getTerm(), matchIndex, acknowledgedIndex, readRound, state.host.isReadyToLead()));
+  /**
+   * Acknowledges unsynced entries in advance, so that their sync needs no step of this replica. If
+   * a later leader replaces them meanwhile, the effect is that of a delayed acknowledgement.
+   */
+  private void sendAcknowledgement(ReplicaAddress target, boolean isHeartbeat) {
+    long syncedIndex = Math.min(matchIndex, log.getSyncedIndex());
+    boolean isSyncAwaited = matchIndex > Math.max(syncedIndex, acknowledgedIndex);
+    if (isHeartbeat || !isSyncAwaited) {
+      state.send(target, createAcknowledgement(syncedIndex));
+    }
+    if (isSyncAwaited) {
+      acknowledgedIndex = matchIndex;
+      state.host.sendAfterSync(target, createAcknowledgement(matchIndex));
+    }
+  }
+
+  private AppendAccepted createAcknowledgement(long syncedIndex) {
+    return new AppendAccepted(
+        state.getTerm(), matchIndex, syncedIndex, readRound, state.host.isReadyToLead());
   }
 }

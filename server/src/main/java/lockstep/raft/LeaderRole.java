@@ -59,6 +59,7 @@ public final class LeaderRole implements Role {
   public long startReadRound() {
     readRound++;
     for (Replicator voter : otherVoters) {
+      voter.sendDeferredEntry();
       voter.sendHeartbeat();
     }
     advanceQuorumState();
@@ -246,11 +247,20 @@ public final class LeaderRole implements Role {
     replicators.forEach(Replicator::stop);
   }
 
+  /** Returns whether the leader's own sync would advance the commit index. */
+  boolean isCommitAwaitingSync() {
+    return getQuorumValue(log.getLastIndex(), Replicator::getSyncedIndex)
+        > Math.max(state.getCommitIndex(), termStartIndex - 1);
+  }
+
   /** Commits by counting replicas only for entries of this term (Raft paper, section 5.4.2). */
   void advanceQuorumState() {
     long quorumIndex = getQuorumValue(log.getSyncedIndex(), Replicator::getSyncedIndex);
     if (quorumIndex >= termStartIndex) {
       state.advanceCommitIndex(quorumIndex);
+    }
+    if (state.getCommitIndex() == log.getLastIndex()) {
+      replicators.forEach(Replicator::sendDeferredEntry);
     }
     if (confirmedReadRound < readRound) {
       confirmedReadRound =
@@ -264,7 +274,26 @@ public final class LeaderRole implements Role {
     for (int index = 0; index < replicators.size(); index++) {
       replicators.get(index).handleAppended(entry.getSizeBytes());
     }
+    sendLastEntryToQuorum();
     return log.getLastIndex();
+  }
+
+  /**
+   * Under load the followers take turns: a majority gets each entry at once, and the others get it
+   * with the next one. That halves their messages, and a slow follower delays an entry by only one.
+   */
+  private void sendLastEntryToQuorum() {
+    int missingCount = (otherVoters.length + 1) / 2;
+    for (Replicator voter : otherVoters) {
+      missingCount -= voter.hasBeenSentAllEntries() ? 1 : 0;
+    }
+    for (int index = 0; index < otherVoters.length && missingCount > 0; index++) {
+      Replicator voter = otherVoters[index];
+      if (!voter.hasBeenSentAllEntries()) {
+        voter.sendDeferredEntry();
+        missingCount -= voter.hasBeenSentAllEntries() ? 1 : 0;
+      }
+    }
   }
 
   private void continueTransfer() {

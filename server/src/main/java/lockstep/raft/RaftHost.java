@@ -15,6 +15,12 @@ public interface RaftHost {
 
   void send(ReplicaAddress target, RaftMessage message);
 
+  /**
+   * Sends {@code message} once every record that has been saved by now is durable, whatever the
+   * replica does meanwhile. Later messages may overtake it.
+   */
+  void sendAfterSync(ReplicaAddress target, RaftMessage message);
+
   /** Returns the verdict of the node's failure detector, which may be wrong. */
   boolean isNodeAlive(int nodeId);
 

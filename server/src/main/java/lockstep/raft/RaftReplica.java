@@ -199,11 +199,15 @@ public final class RaftReplica {
     }
     if (role instanceof LeaderRole leader) {
       leader.advanceQuorumState();
-    } else if (role instanceof FollowerRole follower) {
-      follower.handleSynced();
-    } else {
+    } else if (role instanceof CandidateRole) {
       advanceElection();
     }
+  }
+
+  /** Returns whether {@link #handleSynced} is urgent. Otherwise it may wait for the next input. */
+  public boolean isAwaitingSync() {
+    return !state.isVoteSynced()
+        || (role instanceof LeaderRole leader && leader.isCommitAwaitingSync());
   }
 
   public void handleTick() {
@@ -238,6 +242,8 @@ public final class RaftReplica {
   public void handleNodeConnected(int nodeId) {
     if (role instanceof LeaderRole leader) {
       leader.handleNodeConnected(nodeId);
+    } else if (role instanceof FollowerRole follower) {
+      follower.handleNodeConnected(nodeId);
     }
   }
 

@@ -17,6 +17,9 @@ final class Replicator {
   private static final int MAX_MESSAGE_BYTES = 256 * 1024;
   private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
 
+  /** With fewer unacknowledged messages, the next entry may be too far off to wait for. */
+  private static final int MIN_PIPELINED_MESSAGES = 2;
+
   private final RaftState state;
   private final RaftLog log;
   private final ReplicaAddress target;
@@ -32,6 +35,10 @@ final class Replicator {
   private @Nullable CatchUp catchUp;
 
   private boolean isProbing;
+
+  /** Whether the last entry waits for the next, so that they share a message. */
+  private boolean isLastEntryDeferred;
+
   private boolean isReadyToLead;
   private long nextIndex;
   private long syncedIndex;
@@ -102,12 +109,25 @@ final class Replicator {
     return Math.max(syncedIndex, getSnapshotIndex()) + 1;
   }
 
-  /** Reports an entry of {@code bytes} that the leader has appended. */
+  /**
+   * Reports an entry of {@code bytes} that the leader has appended. It is sent at once, unless the
+   * pipeline is busy and has every earlier entry. Then the leader may {@link #sendDeferredEntry}.
+   */
   void handleAppended(int bytes) {
     if (catchUp != null) {
       catchUp.countAppended(bytes);
     }
-    sendEntries();
+    isLastEntryDeferred =
+        nextIndex == log.getLastIndex() && inFlightIndexes.size() >= MIN_PIPELINED_MESSAGES;
+    if (!isLastEntryDeferred) {
+      sendEntries();
+    }
+  }
+
+  void sendDeferredEntry() {
+    if (isLastEntryDeferred) {
+      sendEntries();
+    }
   }
 
   void handleTick() {
@@ -136,7 +156,9 @@ final class Replicator {
       inFlightIndexes.dequeueLong();
       inFlightBytes -= inFlightSizes.dequeueLong();
     }
-    sendEntries();
+    if (!isLastEntryDeferred || inFlightIndexes.isEmpty()) {
+      sendEntries();
+    }
   }
 
   void handleRejected(AppendRejected reply) {
@@ -164,6 +186,7 @@ final class Replicator {
 
   /** Sends the entries that the replica lacks, as far as the window and the budget allow. */
   private void sendEntries() {
+    isLastEntryDeferred = false;
     while (!isProbing && nextIndex <= log.getLastIndex() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
       if (nextIndex > state.getCommitIndex()) {
         finishCatchUp();

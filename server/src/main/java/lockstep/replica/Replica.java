@@ -234,6 +234,10 @@ final class Replica {
     processRaftOutput();
   }
 
+  boolean isAwaitingSync() {
+    return raft.isAwaitingSync() || tailCopier.isBusy();
+  }
+
   void flush() {
     if (leadership != null) {
       leadership.flush();

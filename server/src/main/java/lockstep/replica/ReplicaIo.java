@@ -45,16 +45,17 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public void send(ReplicaAddress target, RaftMessage message) {
-    context
-        .getBatch()
-        .addMessage(
-            target.nodeId(),
-            new ReplicaMessage.Raft(
-                shard,
-                replicaId,
-                target.replicaId(),
-                replica.getRecovery().getHistoryId(),
-                message));
+    context.getBatch().addMessage(target.nodeId(), createEnvelope(target, message));
+  }
+
+  @Override
+  public void sendAfterSync(ReplicaAddress target, RaftMessage message) {
+    context.getBatch().addMessageAfterSync(target.nodeId(), createEnvelope(target, message));
+  }
+
+  private ReplicaMessage createEnvelope(ReplicaAddress target, RaftMessage message) {
+    return new ReplicaMessage.Raft(
+        shard, replicaId, target.replicaId(), replica.getRecovery().getHistoryId(), message);
   }
 
   @Override

@@ -231,6 +231,10 @@ public final class ShardHost {
     }
   }
 
+  boolean isAwaitingSync() {
+    return replica != null && replica.isAwaitingSync();
+  }
+
   public void handleNodeFailure(int nodeId) {
     if (replica != null) {
       replica.handleNodeFailure(nodeId);

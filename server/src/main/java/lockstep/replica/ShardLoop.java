@@ -160,6 +160,11 @@ public final class ShardLoop
   }
 
   @Override
+  public boolean isAwaitingSync(int shard) {
+    return hostsByShard.get(shard).isAwaitingSync();
+  }
+
+  @Override
   public void flushShard(int shard) {
     hostsByShard.get(shard).flush();
   }

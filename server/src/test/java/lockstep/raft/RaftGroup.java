@@ -103,6 +103,15 @@ final class RaftGroup {
     settle();
   }
 
+  /** Replaces the connection of two nodes, which drops their messages that await a sync. */
+  void reconnect(int first, int second) {
+    hosts.get(first).heldMessages.clear();
+    hosts.get(second).heldMessages.clear();
+    get(first).handleNodeConnected(second);
+    get(second).handleNodeConnected(first);
+    settle();
+  }
+
   void heal() {
     isDropped = envelope -> false;
     suspectedNodes.clear();
@@ -145,6 +154,7 @@ final class RaftGroup {
     final RaftReplica replica;
     final Map<Long, LogEntry> savedEntries = new HashMap<>();
     final List<Integer> snapshotSources = new ArrayList<>();
+    final List<Runnable> heldMessages = new ArrayList<>();
     long endPosition;
     long syncedPosition;
 
@@ -163,6 +173,8 @@ final class RaftGroup {
 
     void sync() {
       syncedPosition = endPosition;
+      heldMessages.forEach(Runnable::run);
+      heldMessages.clear();
       replica.handleSynced(syncedPosition);
     }
 
@@ -184,6 +196,11 @@ final class RaftGroup {
       } else {
         events.add(() -> deliver(envelope));
       }
+    }
+
+    @Override
+    public void sendAfterSync(ReplicaAddress target, RaftMessage message) {
+      heldMessages.add(() -> send(target, message));
     }
 
     @Override

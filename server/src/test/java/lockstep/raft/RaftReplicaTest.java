@@ -2,6 +2,7 @@ package lockstep.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.raft.RaftGroup.Envelope;
@@ -269,6 +270,74 @@ class RaftReplicaTest {
     group.stalledDisks.remove(1);
     group.settle();
     assertThat(group.get(0).getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void followersTakeTurnsWhileThePipelineIsBusy() {
+    RaftGroup group = startGroup(3);
+    List<Envelope> appends = new ArrayList<>();
+    group.isDropped = envelope -> envelope.source() == 0 && !appends.add(envelope);
+    group.stalledDisks.addAll(List.of(1, 2));
+    for (int number = 1; number <= 6; number++) {
+      long index = group.propose(0, "entry " + number);
+      assertThat(
+              Math.max(group.get(1).getLog().getLastIndex(), group.get(2).getLog().getLastIndex()))
+          .isEqualTo(index);
+    }
+    assertThat(appends).extracting(Envelope::target).containsExactly(1, 2, 1, 2, 1, 2, 1, 2);
+
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(group.get(0).getLog().getLastIndex());
+    assertThat(group.getPayloads(1)).hasSize(6).isEqualTo(group.getPayloads(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void entryThatOnlyASilentFollowerWasSentCommitsWithoutATick(int silentNode) {
+    RaftGroup group = startGroup(3);
+    group.isolate(silentNode);
+    group.stalledDisks.add(3 - silentNode);
+    long index = 0;
+    for (int number = 1; number <= 2 + silentNode; number++) {
+      index = group.propose(0, "entry " + number);
+    }
+    assertThat(group.get(3 - silentNode).getLog().getLastIndex()).isLessThan(index);
+
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void acknowledgementThatANewConnectionDropsIsRepeatedAfterTheSync() {
+    RaftGroup group = startGroup(3);
+    group.isolate(2);
+    group.stalledDisks.add(1);
+    long index = group.propose(0, "a");
+    group.reconnect(0, 1);
+    assertThat(group.get(0).getCommitIndex()).isLessThan(index);
+
+    group.stalledDisks.clear();
+    group.settle();
+    assertThat(group.get(0).getCommitIndex()).isEqualTo(index);
+  }
+
+  @Test
+  void leaderAwaitsItsSyncOnlyIfThatCommitsAnEntry() {
+    RaftGroup group = startGroup(3);
+    group.stalledDisks.addAll(List.of(0, 1, 2));
+    group.propose(0, "a");
+    assertThat(group.get(0).isAwaitingSync()).isFalse();
+    assertThat(group.get(1).isAwaitingSync()).isFalse();
+
+    group.stalledDisks.remove(1);
+    group.settle();
+    assertThat(group.get(0).isAwaitingSync()).isTrue();
+
+    group.stalledDisks.remove(2);
+    group.settle();
+    assertThat(group.get(0).isAwaitingSync()).isFalse();
   }
 
   @Test

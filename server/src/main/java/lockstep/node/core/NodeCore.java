@@ -249,6 +249,7 @@ public final class NodeCore {
     public void handleSynced(long syncedPosition) {
       ClusterNode current = getCluster();
       if (current != null) {
+        current.getNetworkLoop().getExchange().handleSynced();
         current.getShards().getLoops().forEach(ShardLoop::notifySynced);
         current.getControl().getSyncDelay().handleSynced(syncedPosition);
       }

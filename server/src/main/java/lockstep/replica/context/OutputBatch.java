@@ -25,6 +25,9 @@ public final class OutputBatch {
     /** Reports to a shard with unsynced records that the WAL is durable below a position. */
     void handleSynced(int shard, long syncedPosition);
 
+    /** Returns whether a sync must wake the loop. Otherwise its next cycle or tick reports it. */
+    boolean isAwaitingSync(int shard);
+
     /** Answers {@link #requestFlush}. */
     void flushShard(int shard);
   }
@@ -46,8 +49,8 @@ public final class OutputBatch {
   private boolean hasPassedPositionLimit;
   private boolean hasSyncBacklog;
 
-  /** True from before a record is appended until its sync has been reported. */
-  private volatile boolean hasUnsyncedRecords;
+  /** Whether, at the end of the last cycle, a shard was waiting for a sync. */
+  private volatile boolean isSyncAwaited;
 
   public OutputBatch(LoopPort port, NodeServices services) {
     this.port = port;
@@ -71,9 +74,6 @@ public final class OutputBatch {
   /** Returns the WAL position of {@code record}. */
   public long addRecord(WalRecord record) {
     port.requestEndOfCycle();
-    if (!hasUnsyncedRecords) {
-      hasUnsyncedRecords = true;
-    }
     WalRecord.CODEC.write(buffer, record);
     long position = wal.append(buffer.getBuffer(), buffer.size());
     buffer.clear();
@@ -91,6 +91,16 @@ public final class OutputBatch {
     ReplicaMessage.CODEC.write(
         outbox.startMessage(nodeId, MessageKind.REPLICA_MESSAGE, message.shard()), message);
     outbox.finishMessage();
+  }
+
+  /** As {@link #addMessage}, once the records that its shard has added are durable. */
+  public void addMessageAfterSync(int nodeId, ReplicaMessage message) {
+    ReplicaMessage.CODEC.write(buffer, message);
+    int shard = message.shard();
+    port.getOutbox()
+        .sendAfterSync(
+            nodeId, lastPositions[shard], MessageKind.REPLICA_MESSAGE, shard, buffer.toByteArray());
+    buffer.clear();
   }
 
   public void addReply(int shard, ClientEndpoint client, ServerMessage message) {
@@ -114,6 +124,9 @@ public final class OutputBatch {
   }
 
   public void handleTick() {
+    if (!unsyncedShards.isEmpty()) {
+      port.requestEndOfCycle();
+    }
     hasPassedPositionLimit = false;
     hasSyncBacklog =
         wal.getEndPosition() - wal.getSyncedPosition() > QueueLimits.MAX_UNSYNCED_BYTES;
@@ -121,7 +134,7 @@ public final class OutputBatch {
 
   /** Called on the thread that writes the WAL, after each sync. */
   public void notifySynced() {
-    if (hasUnsyncedRecords) {
+    if (isSyncAwaited) {
       port.requestWakeUp();
     }
   }
@@ -137,6 +150,7 @@ public final class OutputBatch {
     }
     unflushedShards.clear();
     linkBatches.sendBatches();
+    awaitSyncIfNeeded(driver);
     boolean wasSyncNeeded = isSyncNeeded;
     isSyncNeeded = false;
     return wasSyncNeeded;
@@ -158,8 +172,19 @@ public final class OutputBatch {
       }
     }
     unsyncedShards.removeElements(0, reportedCount);
-    if (unsyncedShards.isEmpty()) {
-      hasUnsyncedRecords = false;
+  }
+
+  private void awaitSyncIfNeeded(Driver driver) {
+    boolean isAwaited = false;
+    for (int index = 0; index < unsyncedShards.size() && !isAwaited; index++) {
+      isAwaited = driver.isAwaitingSync(unsyncedShards.getInt(index));
+    }
+    if (isAwaited != isSyncAwaited) {
+      isSyncAwaited = isAwaited;
+    }
+    // A sync that has ended since the report may have found the flag unset.
+    if (isAwaited && wal.getSyncedPosition() != reportedPosition) {
+      port.requestWakeUp();
     }
   }
 
