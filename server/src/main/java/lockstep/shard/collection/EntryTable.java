@@ -17,8 +17,13 @@ public final class EntryTable<E extends EntryTable.Entry> {
     @Nullable Entry nextInBucket;
 
     protected Entry(Object key) {
+      this(key, 0);
+    }
+
+    /** Entries with equal keys are distinct if they differ in {@code namespace}. */
+    protected Entry(Object key, int namespace) {
       this.key = key;
-      hash = key.hashCode();
+      hash = key.hashCode() + namespace;
     }
   }
 
@@ -28,7 +33,8 @@ public final class EntryTable<E extends EntryTable.Entry> {
   private @Nullable Entry[] buckets = new Entry[4];
   private int size;
 
-  public @Nullable E findEntry(Object key) {
+  /** Searches namespace 0. */
+ public @Nullable E findEntry(Object key) {
     return size == 0 ? null : findEntry(key, key.hashCode());
   }
 

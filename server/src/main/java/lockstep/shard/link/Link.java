@@ -18,6 +18,9 @@ public final class Link {
   long receivedCount;
   private long outboxBytes;
 
+  /** That of {@link #outbox}, which is rarely in the CPU cache. */
+  private int outboxSize;
+
   /** The sequence number that follows the last {@link LinkCommand.Recovery} of the outbox, or 0. */
   private long recoveryEndSequence;
 
@@ -47,9 +50,7 @@ public final class Link {
     return () -> commands.stream().map(LinkCommand.CODEC::decode).toList();
   }
 
-  public int getOutboxSize() {
-    return outbox.size();
-  }
+  public int getOutboxSize() { return outboxSize; }
 
   public EncodedCommand getLastCommand() {
     return new EncodedCommand(outbox.getLast());
@@ -65,7 +66,7 @@ public final class Link {
 
   /** Returns the number of commands ever sent, which is also the sequence number of the next. */
   public long getSentCount() {
-    return firstOutboxSequence + outbox.size();
+    return firstOutboxSequence + outboxSize;
   }
 
   /** Returns the number of commands that were applied from the other shard. */
@@ -81,6 +82,7 @@ public final class Link {
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
       outboxBytes -= COMMAND_OVERHEAD_BYTES + outbox.removeFirst().length;
+ outboxSize--;
     }
     if (recoveryEndSequence <= firstOutboxSequence) {
       recoveryEndSequence = 0;
@@ -136,6 +138,7 @@ public final class Link {
   /** Adds {@code command}, which is no {@link LinkCommand.Recovery}. */
   void addEncodedCommand(EncodedCommand command) {
     outbox.addLast(command.getBytes());
+ outboxSize++;
     outboxBytes += COMMAND_OVERHEAD_BYTES + command.countBytes();
   }
 }

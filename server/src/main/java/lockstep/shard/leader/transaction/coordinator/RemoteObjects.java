@@ -1,5 +1,7 @@
 package lockstep.shard.leader.transaction.coordinator;
 
+import java.util.stream.Stream;
+import java.util.List;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import lockstep.invariant.Invariants;
@@ -25,10 +27,10 @@ public final class RemoteObjects {
     /** The number of commands of the link that {@link #object} reflects. */
     private long commandCount;
 
-    /** Attempts with this key, plus 1 while the entry is in {@link Owner#writtenEntries}. */
+    /** Attempts with this key, plus 1 while the entry is in {@link #writtenEntries}. */
     private int referenceCount;
 
-    /** The acknowledgement that the entry waits for in {@link Owner#writtenEntries}, or 0. */
+    /** The acknowledgement that the entry waits for in {@link #writtenEntries}, or 0. */
     private long awaitedCount;
 
     /** Attempts to which the key is granted. While there is one, {@link #object} is current. */
@@ -41,7 +43,7 @@ public final class RemoteObjects {
     boolean isRequested;
 
     private Entry(int owner, ObjectName name) {
-      super(name);
+      super(name, owner);
       this.owner = owner;
       this.name = name;
     }
@@ -61,14 +63,14 @@ public final class RemoteObjects {
   }
 
   /** The counts of two links are not comparable, so a key that moves has an entry per owner. */
-  private static final class Owner {
-    final EntryTable<Entry> entries = new EntryTable<>();
+  private final EntryTable<Entry> entries = new EntryTable<>();
 
-    /** Those with writes that this owner has not acknowledged, about in the order of the writes. */
-    final ArrayDeque<Entry> writtenEntries = new ArrayDeque<>(0);
-  }
+  /** By owner, those with writes that it has not acknowledged, about in the order of the writes. */
+  private final List<ArrayDeque<Entry>> writtenEntries;
 
-  private final @Nullable Owner[] owners;
+  /** By owner, the {@link Entry#awaitedCount} of its first written entry, or 0 without one. */
+  private final long[] firstAwaitedCounts;
+
 
   private final LinkTransport transport;
   private final MemoryAccount account;
@@ -78,23 +80,17 @@ public final class RemoteObjects {
       new Object2IntLinkedOpenHashMap<>();
 
   public RemoteObjects(int shardCount, LinkTransport transport, MemoryAccount account) {
-    owners = new Owner[shardCount];
+    writtenEntries = Stream.generate(() -> new ArrayDeque<Entry>(0)).limit(shardCount).toList();
+    firstAwaitedCounts = new long[shardCount];
     this.transport = transport;
     this.account = account;
   }
 
-  private Owner getOwner(int shard) {
-    Owner owner = owners[shard];
-    if (owner == null) {
-      owner = new Owner();
-      owners[shard] = owner;
-    }
-    return owner;
-  }
+  
 
   Entry acquireEntry(int owner, ObjectName name) {
     Entry created = new Entry(owner, name);
-    Entry present = getOwner(owner).entries.addIfAbsent(created);
+    Entry present = entries.addIfAbsent(created);
     Entry entry = present == null ? created : present;
     if (entry.referenceCount++ == 0 && !recentSizes.isEmpty() && !account.getPool().isExhausted()) {
       reserveBytes(entry, recentSizes.removeInt(name));
@@ -116,7 +112,7 @@ public final class RemoteObjects {
     Invariants.checkOrder(
         "a remote key's grantCount", entry.grantCount, "referenceCount", entry.referenceCount);
     if (entry.referenceCount == 0) {
-      getOwner(entry.owner).entries.removeEntry(entry);
+      entries.removeEntry(entry);
       if (entry.reservedBytes > 0) {
         account.addBytes(-entry.reservedBytes);
         rememberSize(entry);
@@ -146,15 +142,19 @@ public final class RemoteObjects {
 
   private void awaitAcknowledgement(Entry entry) {
     entry.awaitedCount = entry.commandCount;
-    getOwner(entry.owner).writtenEntries.addLast(entry);
+    writtenEntries.get(entry.owner).addLast(entry);
+    if (firstAwaitedCounts[entry.owner] == 0) {
+      firstAwaitedCounts[entry.owner] = entry.awaitedCount;
+    }
   }
 
   /** Forgets the writes that {@code shard} has acknowledged. */
   public void forgetAcknowledgedWrites(int shard) {
-    ArrayDeque<Entry> entries = getOwner(shard).writtenEntries;
-    long acknowledgedCount = entries.isEmpty() ? 0 : transport.getAcknowledgedCount(shard);
-    while (!entries.isEmpty() && entries.getFirst().awaitedCount <= acknowledgedCount) {
-      Entry entry = entries.removeFirst();
+    long acknowledgedCount = transport.getAcknowledgedCount(shard);
+    while (firstAwaitedCounts[shard] != 0 && firstAwaitedCounts[shard] <= acknowledgedCount) {
+      ArrayDeque<Entry> written = writtenEntries.get(shard);
+      Entry entry = written.removeFirst();
+      firstAwaitedCounts[shard] = written.isEmpty() ? 0 : written.getFirst().awaitedCount;
       if (entry.commandCount > acknowledgedCount) {
         awaitAcknowledgement(entry);
       } else {
