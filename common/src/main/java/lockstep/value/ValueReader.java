@@ -556,7 +556,10 @@ public class ValueReader implements ScalarInput {
     }
     ObjectName name;
     try {
-      name = new ObjectName(input.readBytes());
+      name =
+          OBJECT_KINDS[kind] == ObjectKind.CHANNEL
+              ? ObjectName.INTERNING_CODEC.read(input)
+              : ObjectName.CODEC.read(input);
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("invalid handle: " + e.getMessage(), e);
     }

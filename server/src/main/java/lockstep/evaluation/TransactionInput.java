@@ -17,6 +17,11 @@ public interface TransactionInput {
    */
   boolean isAvailable(ObjectName name);
 
+  /** Returns an instance of {@code name} whose hashes may be known already, or {@code name}. */
+  default ObjectName internName(ObjectName name) {
+    return name;
+  }
+
   /** Returns the state of an available key, or null if no such object exists. */
   @Nullable StoredObject getObject(ObjectName name);
 

@@ -101,7 +101,7 @@ final class WorkingSet {
     }
     ObjectState state = findUsedState(name);
     if (state == null) {
-      state = loadState(name);
+      state = loadState(input.internName(name));
     }
     if (state != null && state.getKind() != null) {
       latestPresentState = state;

@@ -97,6 +97,7 @@ final class TransactionView implements TransactionInput {
 
   private RemoteObjects.@Nullable Entry availableEntry;
 
+  private List<ObjectName> predictedKeys;
   private List<UnadmittedPuts> unadmittedPuts;
   private @Nullable SwapRun precedingRun;
   private long sessionId;
@@ -127,7 +128,8 @@ final class TransactionView implements TransactionInput {
     this.deliveries = deliveries;
     this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
-    unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
+    predictedKeys = attempt == null ? List.of() : attempt.footprint.keys();
+ unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
     parts = attempt == null ? Attempt.NO_PARTS : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
       Map<ObjectName, RemoteObjects.Entry> entries = new HashMap<>();
@@ -144,7 +146,8 @@ final class TransactionView implements TransactionInput {
   void setRequest(long requestSessionId, long requestSequence, Operation.Transact operation) {
     sessionId = requestSessionId;
     sequence = requestSequence;
-    unadmittedPuts = operation.unadmittedPuts();
+    predictedKeys = operation.keys();
+ unadmittedPuts = operation.unadmittedPuts();
     recordedValues = operation.recordedValues();
   }
 
@@ -206,6 +209,16 @@ final class TransactionView implements TransactionInput {
     if (permissions != null) {
       permissions.recordMiss(channel);
     }
+  }
+
+  @Override
+  public ObjectName internName(ObjectName name) {
+    for (int index = 0; index < Math.min(predictedKeys.size(), MAX_SCANNED_KEYS); index++) {
+      if (predictedKeys.get(index).equals(name)) {
+        return predictedKeys.get(index);
+      }
+    }
+    return name;
   }
 
   @Override
