@@ -34,7 +34,7 @@ public final class EntryTable<E extends EntryTable.Entry> {
   private int size;
 
   /** Searches namespace 0. */
- public @Nullable E findEntry(Object key) {
+  public @Nullable E findEntry(Object key) {
     return size == 0 ? null : findEntry(key, key.hashCode());
   }
 

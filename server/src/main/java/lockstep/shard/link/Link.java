@@ -50,7 +50,9 @@ public final class Link {
     return () -> commands.stream().map(LinkCommand.CODEC::decode).toList();
   }
 
-  public int getOutboxSize() { return outboxSize; }
+  public int getOutboxSize() {
+    return outboxSize;
+  }
 
   public EncodedCommand getLastCommand() {
     return new EncodedCommand(outbox.getLast());
@@ -82,7 +84,7 @@ public final class Link {
   public void trimOutbox(long sequence) {
     for (; firstOutboxSequence < sequence; firstOutboxSequence++) {
       outboxBytes -= COMMAND_OVERHEAD_BYTES + outbox.removeFirst().length;
- outboxSize--;
+      outboxSize--;
     }
     if (recoveryEndSequence <= firstOutboxSequence) {
       recoveryEndSequence = 0;
@@ -138,7 +140,7 @@ public final class Link {
   /** Adds {@code command}, which is no {@link LinkCommand.Recovery}. */
   void addEncodedCommand(EncodedCommand command) {
     outbox.addLast(command.getBytes());
- outboxSize++;
+    outboxSize++;
     outboxBytes += COMMAND_OVERHEAD_BYTES + command.countBytes();
   }
 }

@@ -1,9 +1,9 @@
 package lockstep.shard.leader.transaction.coordinator;
 
-import java.util.stream.Stream;
-import java.util.List;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 import lockstep.invariant.Invariants;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.ObjectName;
@@ -71,7 +71,6 @@ public final class RemoteObjects {
   /** By owner, the {@link Entry#awaitedCount} of its first written entry, or 0 without one. */
   private final long[] firstAwaitedCounts;
 
-
   private final LinkTransport transport;
   private final MemoryAccount account;
 
@@ -85,8 +84,6 @@ public final class RemoteObjects {
     this.transport = transport;
     this.account = account;
   }
-
-  
 
   Entry acquireEntry(int owner, ObjectName name) {
     Entry created = new Entry(owner, name);

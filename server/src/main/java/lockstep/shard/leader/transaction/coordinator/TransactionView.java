@@ -129,7 +129,7 @@ final class TransactionView implements TransactionInput {
     this.acquiredDeliveries = acquiredDeliveries;
     this.attempt = attempt;
     predictedKeys = attempt == null ? List.of() : attempt.footprint.keys();
- unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
+    unadmittedPuts = attempt == null ? List.of() : attempt.job.unadmittedPuts();
     parts = attempt == null ? Attempt.NO_PARTS : attempt.parts;
     if (attempt != null && attempt.footprint.keys().size() > MAX_SCANNED_KEYS) {
       Map<ObjectName, RemoteObjects.Entry> entries = new HashMap<>();
@@ -147,7 +147,7 @@ final class TransactionView implements TransactionInput {
     sessionId = requestSessionId;
     sequence = requestSequence;
     predictedKeys = operation.keys();
- unadmittedPuts = operation.unadmittedPuts();
+    unadmittedPuts = operation.unadmittedPuts();
     recordedValues = operation.recordedValues();
   }
 

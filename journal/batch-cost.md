@@ -1,0 +1,60 @@
+# What is left of a task's cost in the shards
+
+## Problem
+
+A dispatch task cost the servers 97 µs, and the aim is 58. About 57% of that is in the shards: 13 points in the function, 10 on followers, and about 22 in ordering across shards.
+The plan was to make the batch the unit of that work. This entry explains why that was not built, and what was built instead. **The aim was missed.**
+
+## Method
+
+The scratch benchmark of [link-cost.md](link-cost.md) ran two versions in one JVM, in alternating windows: 16 leaders and 32 followers on one thread, 60 tasks per round, a trivial function.
+It takes 19 to 25 µs per task, where the same code takes about 43 on real servers. Two copies of one version differ by up to 4%, and each row is one run. Only the two figures of a row are comparable.
+
+## Changes
+
+| Change | Before, µs | After |
+|---|---|---|
+| Channel names are interned as they are decoded; short lists have two classes, so the JIT inlines their calls; the search for a tag reads words; an empty list and a short integer are read first | 25.2 | 24.1 |
+| A follower decodes a decision without copying it; an attempt is prefetched only for its last grant; an object without attributes needs no reader | 19.8 | 18.8 |
+| Admission reads no record while the shard has had no large one | Not measured alone | |
+| One table of remote objects in place of one per owner; a link knows its size without its queue | 19.5 | 19.0 |
+| A run reuses the hashed names of its prediction | Not measured. Hashing them was 0.6% of a hub's profile | |
+
+## A name that the client cannot predict
+
+It cost a second run and a second round of proposals, in which every participant withdraws and grants again. Leaders once remembered such names, and [that failed](key-routing.md).
+Now the origin runs the call on guesses before its first proposal, once four recent calls of its code have discovered a name. A call so claims only what its own run asked for, and has one round.
+`SpeculativeRunTest` counts the rounds and runs. The time was not measured.
+
+The second run stays: the first has no remote values. A name that depends on a stored value gets a wrong guess, so 64 calls then go without.
+
+## JVM options
+
+Three JVMs ran the scratch benchmark at once, and exchanged their cores every 0.4 s.
+
+| Options | µs, against the servers' own | Verdict |
+|---|---|---|
+| The default trap limits | 21.5 against 23.9; 24.9 against 28.3 | They [lengthen a failover](failover.md) |
+| Trap limits of 1 | 25.8 against 28.3 | A simulated power loss then discarded 83 compiled methods, against 12 |
+| The parallel collector | 21.7 against 23.9 | Its full collections exceed the failure timeout |
+| All long-lived objects kept young, so that G1's write barrier takes no fence | 23.3 against 23.7 | On servers 1.9% of the samples follow that fence, so young tables are not worth it |
+| A young generation of 64 MiB | 27.0 against 23.7 | Worse |
+| `AllocatePrefetchDistance=512`; `UseAVX=2` | 24.5; 25.3 against 25.4 | Within the noise |
+| `FreqInlineSize=120` and `InlineSmallCode=1000` | 25.2 against 25.4 | No cost |
+
+Huge pages were on already, also for compiled code.
+
+## Not built
+
+| Idea | Why |
+|---|---|
+| One proposal, grant and decision per pair of shards and cycle | At 90,000 tasks a second a cycle of 1 ms has 190 participants for 240 pairs. Four times the batch, with 32 times that of the followers, saved 12% of the scratch benchmark, and 6% on its leaders. An array saves only headers: each attempt still has its own rank, claim and decision |
+| Followers skip a grant whose decision is in the same batch | Grants are about 1.2% of a server's profile. A skipped one needs a scan ahead, and exceptions for whatever ends a delivery in between |
+| No grant for a delivery | The largest single step, at about 7%. But the channel's shard could then redeliver a dead worker's values only after every shard has answered, so one lost shard would hold them all |
+| No `Batch` or `Ticket` for a free key | Removing the queue of a free key had saved 2%, within the noise, and these are smaller |
+
+**What limits it.** 57,000 samples of real servers fell on 22,500 instructions in 9,500 cache lines of code, and no instruction had more than 0.8%. The scratch benchmark allocates 12 KB per task,
+and its time follows the objects that a step touches for the first time since a commit. No step is left whose removal keeps the promises and saves more than about 2%.
+
+**Wrong guesses.** G1's fences looked like the cause of many slow stores. They are 2%. And with trap limits of 0 a profiler attributes stalls to inlined branches that never run,
+such as a follower's reply to a client, so its leaves mislead and only its subtrees count.
