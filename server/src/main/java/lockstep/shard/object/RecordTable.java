@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A hash table of {@link ObjectRecords} with linear probing. A slot takes 8 bytes and an object has
  * no other node, so cloning two arrays captures the table.
  */
-final class RecordTable {
+final class RecordTable implements SizeCounter.Source {
   private static final int MIN_CAPACITY = 16;
 
   /** The pool holds at most the size of the records divided by this. */
@@ -34,7 +34,8 @@ final class RecordTable {
   private int size;
   private long byteCount;
 
-  int getSize() {
+  @Override
+  public int getSize() {
     return size;
   }
 
@@ -83,11 +84,8 @@ final class RecordTable {
     return records.length;
   }
 
-  /**
-   * Passes {@code action} each record whose hash, under {@code mask}, is from {@code start} to
-   * before {@code end}.
-   */
-  void forEachWithLowBits(int mask, int start, int end, Consumer<byte[]> action) {
+  @Override
+  public void forEachWithLowBits(int mask, int start, int end, Consumer<byte[]> action) {
     for (int slot = 0; slot < records.length; slot++) {
       // Unlike two comparisons, this one is predictable.
       if (Integer.compareUnsigned((hashes[slot] & mask) - start, end - start) < 0

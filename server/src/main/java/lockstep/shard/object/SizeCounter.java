@@ -1,5 +1,6 @@
 package lockstep.shard.object;
 
+import java.util.function.Consumer;
 import lockstep.protocol.ObjectName;
 
 /**
@@ -18,11 +19,22 @@ public final class SizeCounter {
     void addBytes(byte[] buffer, int nameStart, int nameEnd, long byteCount);
   }
 
-  private final RecordTable records;
+  /** A table of {@link ObjectRecords}. */
+  interface Source {
+    int getSize();
+
+    /**
+     * Passes {@code action} each record whose masked hash is from {@code start} to before {@code
+     * end}.
+     */
+    void forEachWithLowBits(int mask, int start, int end, Consumer<byte[]> action);
+  }
+
+  private final Source records;
   private final Observer observer;
   private int countedSliceCount;
 
-  SizeCounter(RecordTable records, Observer observer) {
+  SizeCounter(Source records, Observer observer) {
     this.records = records;
     this.observer = observer;
   }
