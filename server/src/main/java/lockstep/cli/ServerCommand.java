@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.sandbox.guard.JdkMethodAborter;
+import lockstep.server.CompilerPriority;
 import lockstep.server.ConfigurationFile;
 import lockstep.server.Server;
 import lockstep.server.ServerConfiguration;
@@ -44,6 +45,7 @@ final class ServerCommand implements Callable<Integer> {
     if (!isCheckOnly) {
       SandboxEvaluator.startInitialization();
       JdkMethodAborter.startWarmUp();
+      CompilerPriority.lowerOptimizingCompiler();
     }
     ConfigurationFile file = ConfigurationFile.read(configurationPath);
     if (allowsInsecureNetwork) {

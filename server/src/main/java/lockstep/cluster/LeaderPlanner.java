@@ -32,8 +32,10 @@ public final class LeaderPlanner {
    *
    * @param imbalance by how much the source would still lead more shards than the target does, as a
    *     fraction of the mean number; infinite if the move relieves an overload
+   * @param isFirst whether the target leads no shard yet, and so may not have compiled that code
    */
-  public record Move(PlacementChange change, double imbalance, double utilization) {}
+  public record Move(
+      PlacementChange change, double imbalance, double utilization, boolean isFirst) {}
 
   /**
    * The utilization of a loop, or of a node's cores, above which its queue dominates its latency.
@@ -122,7 +124,7 @@ public final class LeaderPlanner {
 
   /**
    * Returns the move with the highest imbalance, or null if there is none. A hand-over pauses its
-   * shard, so a node keeps its heaviest.
+   * shard, so a node keeps its heaviest, and the lightest of equal moves goes first.
    */
   public @Nullable Move findBestMove() {
     List<NodePlan> eligibleNodes =
@@ -132,7 +134,7 @@ public final class LeaderPlanner {
     List<Integer> laggingNodeIds =
         loads.stream().flatMap(load -> load.laggingNodeIds().stream()).distinct().toList();
     Move best = null;
-    for (Route route : routes) {
+    for (Route route : routes.stream().sorted(compareByUtilization()).toList()) {
       int shard = route.shard();
       NodePlan source = nodes.get(route.leader());
       if (source == null || !isEligible(source) || source.heaviestShard == shard) {
@@ -143,7 +145,7 @@ public final class LeaderPlanner {
         if (isEligible(target)
             && !laggingNodeIds.contains(target.node.nodeId())
             && imbalance > (best == null ? 0 : best.imbalance())) {
-          best = new Move(createChange(route, target), imbalance, getUtilization(shard));
+          best = new Move(createChange(route, target), imbalance, getUtilization(shard), target.leaderCount == 0);
         }
       }
     }
@@ -156,6 +158,10 @@ public final class LeaderPlanner {
       return Double.POSITIVE_INFINITY;
     }
     return ratio >= 1 ? source.leaderCount - 1 - target.leaderCount : 0;
+  }
+
+  private Comparator<Route> compareByUtilization() {
+    return Comparator.comparingDouble(route -> getUtilization(route.shard()));
   }
 
   private static Comparator<NodePlan> compareByLoad(int shard) {
@@ -174,7 +180,7 @@ public final class LeaderPlanner {
     List<Route> ledRoutes =
         routes.stream()
             .filter(route -> route.isLedBy(nodeId))
-            .sorted(Comparator.comparingDouble(route -> -getUtilization(route.shard())))
+            .sorted(compareByUtilization().reversed())
             .toList();
     for (Route route : ledRoutes) {
       int shard = route.shard();

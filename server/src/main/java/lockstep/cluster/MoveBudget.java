@@ -15,6 +15,9 @@ public final class MoveBudget {
   /** The utilization, in event loops, that may change its node in one round. */
   private static final double UTILIZATION_PER_ROUND = 0.0125;
 
+  /** A JVM runs its first shard mostly in the interpreter, at about this multiple of the cost. */
+  private static final int FIRST_MOVE_FACTOR = 4;
+
   private int imbalancedRoundCount;
 
   /** The utilization that has moved ahead of the budget. */
@@ -29,7 +32,7 @@ public final class MoveBudget {
     } else if (!isMoving) {
       imbalancedRoundCount++;
     } else if (debt == 0) {
-      debt = move.utilization();
+      debt = move.utilization() * (move.isFirst() ? FIRST_MOVE_FACTOR : 1);
       return true;
     }
     return false;

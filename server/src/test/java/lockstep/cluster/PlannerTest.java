@@ -422,10 +422,22 @@ class PlannerTest {
     evacuateNode(1);
     Collections.fill(loads, 0.045);
     runLeaderRounds(24);
-    assertThat(countLeaders().get(1)).isEqualTo(3);
+    assertThat(countLeaders().get(1)).isEqualTo(1);
+    runLeaderRounds(12);
+    assertThat(countLeaders().get(1)).isEqualTo(4);
 
     runUntilSettled();
     assertThat(countLeaders().get(1)).isGreaterThan(9);
+  }
+
+  @Test
+  void givesAnEmptyNodeItsLightestShardFirst() {
+    createCluster(3, 3);
+    evacuateNode(1);
+    Collections.fill(loads, 0.02);
+    loads.set(7, 0.01);
+    loads.set(8, 0.01);
+    assertThat(createLeaderPlanner().findBestMove().utilization()).isEqualTo(0.01);
   }
 
   @Test
