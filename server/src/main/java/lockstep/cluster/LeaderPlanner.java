@@ -32,10 +32,10 @@ public final class LeaderPlanner {
    *
    * @param imbalance by how much the source would still lead more shards than the target does, as a
    *     fraction of the mean number; infinite if the move relieves an overload
-   * @param isFirst whether the target leads no shard yet, and so may not have compiled that code
+   * @param isPremature whether the target is cold and already has a shard to warm up with
    */
   public record Move(
-      PlacementChange change, double imbalance, double utilization, boolean isFirst) {}
+      PlacementChange change, double imbalance, double utilization, boolean isPremature) {}
 
   /**
    * The utilization of a loop, or of a node's cores, above which its queue dominates its latency.
@@ -50,7 +50,7 @@ public final class LeaderPlanner {
 
   private static final double SAFE_UTILIZATION = OVERLOAD_UTILIZATION / NOISE_FACTOR;
 
-  /** Uptime after which a JVM has compiled its hot code. */
+  /** The time of leading after which a JVM has optimized its hot code. */
   private static final long JIT_WARMUP_NANOS = 60_000_000_000L;
 
   private final class NodePlan {
@@ -145,7 +145,12 @@ public final class LeaderPlanner {
         if (isEligible(target)
             && !laggingNodeIds.contains(target.node.nodeId())
             && imbalance > (best == null ? 0 : best.imbalance())) {
-          best = new Move(createChange(route, target), imbalance, getUtilization(shard), target.leaderCount == 0);
+          best =
+              new Move(
+                  createChange(route, target),
+                  imbalance,
+                  getUtilization(shard),
+                  target.leaderCount > 0 && target.node.load().isCold());
         }
       }
     }
@@ -194,7 +199,7 @@ public final class LeaderPlanner {
                               loads.get(shard).laggingNodeIds().contains(node.node.nodeId()))
                       .thenComparing(node -> node.node.load().isSlow())
                       .thenComparing(node -> node.node.health())
-                      .thenComparingLong(node -> isHeaviest ? -getCappedUptimeNanos(node) : 0)
+                      .thenComparingLong(node -> isHeaviest ? -getCappedLeadingNanos(node) : 0)
                       .thenComparing(compareByLoad(shard)))
               .orElse(null);
       if (target != null) {
@@ -218,8 +223,8 @@ public final class LeaderPlanner {
     return plan.node.health() == Health.HEALTHY && !plan.node.load().isSlow();
   }
 
-  private static long getCappedUptimeNanos(NodePlan plan) {
-    return Math.min(plan.node.load().uptimeNanos(), JIT_WARMUP_NANOS);
+  private static long getCappedLeadingNanos(NodePlan plan) {
+    return Math.min(plan.node.load().leadingNanos(), JIT_WARMUP_NANOS);
   }
 
   private static PlacementChange createChange(Route route, NodePlan target) {

@@ -15,9 +15,6 @@ public final class MoveBudget {
   /** The utilization, in event loops, that may change its node in one round. */
   private static final double UTILIZATION_PER_ROUND = 0.0125;
 
-  /** A JVM runs its first shard mostly in the interpreter, at about this multiple of the cost. */
-  private static final int FIRST_MOVE_FACTOR = 4;
-
   private int imbalancedRoundCount;
 
   /** The utilization that has moved ahead of the budget. */
@@ -31,8 +28,8 @@ public final class MoveBudget {
       imbalancedRoundCount = 0;
     } else if (!isMoving) {
       imbalancedRoundCount++;
-    } else if (debt == 0) {
-      debt = move.utilization() * (move.isFirst() ? FIRST_MOVE_FACTOR : 1);
+    } else if (debt == 0 && !move.isPremature()) {
+      debt = move.utilization();
       return true;
     }
     return false;

@@ -86,16 +86,17 @@ final class Balancer {
   }
 
   void handleTick(long syncDelayNanos, boolean isRoundDue) {
-    monitor.handleTick(loop.nanoTime(), syncDelayNanos, isRoundDue);
     int ownNodeId = directory.getOwnNodeId();
+    boolean isLeading =
+        services.routes().getRoutes().stream().anyMatch(route -> route.isLedBy(ownNodeId));
+    monitor.handleTick(loop.nanoTime(), syncDelayNanos, isLeading, isRoundDue);
     recordState(unhealthySinceNanosByNode, ownNodeId, directory.isDegraded());
     for (Peer peer : directory.getPeers()) {
       int nodeId = peer.getNodeId();
       recordState(unhealthySinceNanosByNode, nodeId, !peer.isHealthyFor(0, loop.nanoTime()));
       recordState(failedSinceNanosByNode, nodeId, !isWorking(nodeId));
     }
-    if ((directory.isDegraded() || directory.isSlow())
-        && services.routes().getRoutes().stream().anyMatch(route -> route.isLedBy(ownNodeId))) {
+    if (isLeading && (directory.isDegraded() || directory.isSlow() || monitor.isColdAndBehind())) {
       createLeaderPlanner(assessNodes())
           .planEvacuation(ownNodeId, directory.isDegraded())
           .forEach(this::applyChange);

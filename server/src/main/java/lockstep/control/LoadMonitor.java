@@ -36,7 +36,6 @@ final class LoadMonitor {
   private final ResourceMonitor resources;
   private final Consumer<NodeLoad> broadcast;
   private final SlownessDetector detector;
-  private final long startNanos;
   private final Map<Integer, NodeLoad> loadsByNode = new HashMap<>();
   private final List<ShardLoad> shardLoads = new ArrayList<>();
 
@@ -46,6 +45,8 @@ final class LoadMonitor {
   private final long tickNanos;
   private final int coreCount;
   private long lastTickNanos;
+  private long leadingNanos;
+  private boolean isColdAndBehind;
 
   LoadMonitor(
       ShardLoops loops,
@@ -59,7 +60,6 @@ final class LoadMonitor {
     directory = services.directory();
     detector = new SlownessDetector(services.timeouts(), nowNanos);
     coreCount = services.environment().coreCount();
-    startNanos = nowNanos;
     lastTickNanos = nowNanos;
     tickNanos = services.timeouts().getControlTickNanos();
     IntStream.range(0, directory.getDescriptor().shardCount())
@@ -81,13 +81,14 @@ final class LoadMonitor {
   }
 
   /** A report is sent if {@code isReportDue}, and at once if the node has become slower. */
-  void handleTick(long nowNanos, long syncDelayNanos, boolean isReportDue) {
+  void handleTick(long nowNanos, long syncDelayNanos, boolean isLeading, boolean isReportDue) {
     int ownNodeId = directory.getOwnNodeId();
     loadsByNode.keySet().removeIf(nodeId -> !directory.isAlive(nodeId));
     List<LoopMeter.Reading> readings =
         loops.getLoops().stream().map(loop -> loop.getReading()).toList();
     tickDelays.add(nowNanos - lastTickNanos - tickNanos);
     lastTickNanos = nowNanos;
+    leadingNanos += isLeading ? tickNanos : 0;
     long delayNanos =
         readings.stream()
             .mapToLong(LoopMeter.Reading::delayNanos)
@@ -99,9 +100,21 @@ final class LoadMonitor {
             .toList();
     detector.update(delayNanos, peers, nowNanos);
     if (isReportDue || detector.hasChangedSince(getLoad(ownNodeId))) {
-      reportLoad(nowNanos, readings);
+      reportLoad(readings);
     }
     setSlow(detector.isSlow(), delayNanos);
+    isColdAndBehind =
+        getLoad(ownNodeId).isCold()
+            && 2 * peers.stream().filter(NodeLoad::isCold).count() < peers.size()
+            && loops.getLoops().stream().anyMatch(loop -> loop.hasBacklog(nowNanos));
+  }
+
+  /**
+   * Returns whether this node is one of a cold minority, and has a backlog. It then returns its
+   * shards, and so warms up in turns that are too short to make a task late.
+   */
+  boolean isColdAndBehind() {
+    return isColdAndBehind;
   }
 
   void handleLoad(int nodeId, NodeLoad load) {
@@ -118,10 +131,10 @@ final class LoadMonitor {
     }
   }
 
-  private void reportLoad(long nowNanos, List<LoopMeter.Reading> readings) {
+  private void reportLoad(List<LoopMeter.Reading> readings) {
     NodeLoad load =
         new NodeLoad(
-            nowNanos - startNanos,
+            leadingNanos,
             detector.getPeakDelayNanos(),
             detector.isSlow(),
             coreCount,

@@ -164,6 +164,10 @@ public final class ClientScheduler {
     return new Share(nextWork);
   }
 
+  boolean hasWaitingWork() {
+    return !queue.isEmpty();
+  }
+
   void handleEndOfCycle() {
     if (!loop.hasInput()) {
       sliceUsedNanos = 0;

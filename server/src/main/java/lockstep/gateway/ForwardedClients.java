@@ -119,6 +119,10 @@ public final class ForwardedClients {
     }
   }
 
+  public boolean hasWaitingWork() {
+    return scheduler.hasWaitingWork();
+  }
+
   public void handleEndOfCycle() {
     scheduler.handleEndOfCycle();
   }

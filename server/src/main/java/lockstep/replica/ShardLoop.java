@@ -72,6 +72,11 @@ public final class ShardLoop
     return meter.getReading();
   }
 
+  /** Thread-safe. */
+  public boolean hasBacklog(long nowNanos) {
+    return meter.hasBacklog(nowNanos);
+  }
+
   public ActivityCounters getActivity() {
     return batch.getActivity();
   }
@@ -129,6 +134,7 @@ public final class ShardLoop
   }
 
   void handleTick() {
+    recordIfDrained();
     batch.handleTick();
     meter.handleTick(
         shard -> hostsByShard.get(shard).getLeadership() != null,
@@ -151,7 +157,14 @@ public final class ShardLoop
     clients.handleEndOfCycle();
     boolean isSyncNeeded = batch.finishCycle(this);
     readClock();
+    recordIfDrained();
     return isSyncNeeded;
+  }
+
+  private void recordIfDrained() {
+    if (!port.hasInput() && !clients.hasWaitingWork()) {
+      meter.recordDrained();
+    }
   }
 
   @Override

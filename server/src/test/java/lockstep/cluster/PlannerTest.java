@@ -37,7 +37,7 @@ class PlannerTest {
   private final List<Double> loads = new ArrayList<>(Collections.nCopies(SHARD_COUNT, 0.0));
   private final Set<Integer> slowNodeIds = new HashSet<>();
   private final Set<Integer> laggingNodeIds = new HashSet<>();
-  private final Map<Integer, Long> uptimesByNode = new HashMap<>();
+  private final Map<Integer, Long> leadingNanosByNode = new HashMap<>();
   private final List<Long> shardBytes =
       new ArrayList<>(Collections.nCopies(SHARD_COUNT, SHARD_BYTES));
   private final MoveBudget budget = new MoveBudget();
@@ -128,7 +128,7 @@ class PlannerTest {
                         node.nodeId(),
                         node.health(),
                         new NodeLoad(
-                            uptimesByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
+                            leadingNanosByNode.getOrDefault(node.nodeId(), Long.MAX_VALUE),
                             0,
                             slowNodeIds.contains(node.nodeId()),
                             coreCount,
@@ -422,10 +422,21 @@ class PlannerTest {
     evacuateNode(1);
     Collections.fill(loads, 0.045);
     runLeaderRounds(24);
-    assertThat(countLeaders().get(1)).isEqualTo(1);
-    runLeaderRounds(12);
-    assertThat(countLeaders().get(1)).isEqualTo(4);
+    assertThat(countLeaders().get(1)).isEqualTo(3);
 
+    runUntilSettled();
+    assertThat(countLeaders().get(1)).isGreaterThan(9);
+  }
+
+  @Test
+  void givesAColdNodeOneShardUntilItIsWarm() {
+    createCluster(5, 5);
+    evacuateNode(1);
+    leadingNanosByNode.put(1, 0L);
+    runLeaderRounds(100);
+    assertThat(countLeaders().get(1)).isEqualTo(1);
+
+    leadingNanosByNode.clear();
     runUntilSettled();
     assertThat(countLeaders().get(1)).isGreaterThan(9);
   }
@@ -453,11 +464,11 @@ class PlannerTest {
   }
 
   @Test
-  void evacuatesTheBusiestShardToTheJvmThatHasRunLongest() {
+  void evacuatesTheBusiestShardToTheJvmThatHasLedLongest() {
     createCluster(3, 3);
     evacuateNode(1);
     loads.set(0, 0.6);
-    uptimesByNode.put(1, 10_000_000_000L);
+    leadingNanosByNode.put(1, 10_000_000_000L);
     evacuateNode(0);
     assertThat(getLeader(0)).isEqualTo(2);
     assertThat(countLeaders().get(1)).isGreaterThan(20);

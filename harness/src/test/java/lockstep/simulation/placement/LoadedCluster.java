@@ -55,6 +55,7 @@ final class LoadedCluster {
   private static final double BUSY_SHARD_SHARE = 0.25;
   private static final double COLD_COST_FACTOR = 3;
   private static final double WARM_UP_CALL_COUNT = 300;
+  private static final long INTERPRETED_CALL_CPU_TIME = 90 * MILLISECOND;
   private static final Codec<ObjectName> KEY_CODEC = Codec.of(ObjectName.class);
 
   final Scheduler scheduler;
@@ -63,6 +64,8 @@ final class LoadedCluster {
   private final List<List<ObjectName>> keysByShard = new ArrayList<>();
   private final Map<SimulatedProcess, Integer> callCounts = new HashMap<>();
   private final Map<Long, Long> startTimesById = new HashMap<>();
+  private final Map<SimulatedProcess, Long> compilationEndTimes = new HashMap<>();
+  private long compilationDuration;
   private long callCount;
   private long maxLatency;
 
@@ -125,6 +128,11 @@ final class LoadedCluster {
     }
     maxLatency = 0;
     return latency;
+  }
+
+  /** From its first call, a new process cannot keep up with one shard for {@code duration}. */
+  void setCompilationDuration(long duration) {
+    compilationDuration = duration;
   }
 
   /** Returns the number of elections and hand-overs so far. */
@@ -209,6 +217,10 @@ final class LoadedCluster {
           double coldness =
               StrictMath.exp(-callCounts.merge(process, 1, Integer::sum) / WARM_UP_CALL_COUNT);
           process.useCpu((long) (CALL_CPU_TIME * (1 + (COLD_COST_FACTOR - 1) * coldness)));
+          compilationEndTimes.putIfAbsent(process, scheduler.getTime() + compilationDuration);
+          if (scheduler.getTime() < compilationEndTimes.get(process)) {
+            process.useCpu(INTERPRETED_CALL_CPU_TIME);
+          }
         }
       }
       ObjectName key = KEY_CODEC.decode(call.payload());

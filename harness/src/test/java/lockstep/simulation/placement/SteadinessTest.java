@@ -101,6 +101,16 @@ class SteadinessTest {
   }
 
   @Test
+  void warmsARestartedServerInShortTurns() {
+    load.setCompilationDuration(6 * SECOND);
+    busyServer.startOutage(false);
+    scheduler.runFor(SECOND);
+    busyServer.endOutage();
+    scheduler.runFor(40 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isGreaterThan(1);
+  }
+
+  @Test
   void restartsEachServerInTurn() {
     for (SimulatedServer server : load.cluster.getServers()) {
       server.startShutdown();

@@ -8,7 +8,7 @@ import lockstep.transport.EventLoop;
 
 /**
  * Measures what one event loop spends on each shard, how long it waits for a CPU, and how long its
- * commits take. Confined to that loop, except for {@link #getReading}.
+ * commits take. Confined to that loop, except for {@link #getReading} and {@link #hasBacklog}.
  */
 public final class LoopMeter {
   /** Passed to {@link #startWork} for work that belongs to no single shard. */
@@ -20,6 +20,8 @@ public final class LoopMeter {
 
   /** A single pause is not slowness: five of these ticks must be delayed. */
   private static final int DELAY_SAMPLE_COUNT = 9;
+
+  private static final int BACKLOG_TICK_COUNT = 3;
 
   /**
    * The recent state of the loop.
@@ -35,6 +37,7 @@ public final class LoopMeter {
   private final long[] totalNanosByShard;
   private final MovingMedian delays = new MovingMedian(DELAY_SAMPLE_COUNT);
 
+  private volatile long lastDrainedNanos;
   private volatile Reading reading = new Reading(0, 0, MIN_COMMIT_NANOS);
   private LatencyHistogram.Counts previousCommitCounts = LatencyHistogram.Counts.ZERO;
   private int currentShard = IDLE;
@@ -50,11 +53,22 @@ public final class LoopMeter {
     tickNanosByShard = new long[shardCount];
     totalNanosByShard = new long[shardCount];
     lastTickNanos = loop.nanoTime();
+    lastDrainedNanos = lastTickNanos;
     nextTickNanos = lastTickNanos + tickNanos;
   }
 
   public Reading getReading() {
     return reading;
+  }
+
+  /** Notes that no input waits. */
+  public void recordDrained() {
+    lastDrainedNanos = clockNanos;
+  }
+
+  /** Returns whether input has waited throughout the last ticks. An idle loop drains at each. */
+  public boolean hasBacklog(long nowNanos) {
+    return nowNanos - lastDrainedNanos > BACKLOG_TICK_COUNT * tickNanos;
   }
 
   /** Returns the time spent on {@code shard} up to the last tick, with its part of shared work. */

@@ -210,7 +210,11 @@ public final class GroupMaintenance {
     if (directory.isDegraded()) {
       return "this node is degraded";
     }
-    return directory.isSlow() ? "this node is slow" : "that evens out the load";
+    return isSlow() ? "this node is slow" : "that evens out the load";
+  }
+
+  private boolean isSlow() {
+    return directory.isSlow() || context.getMeter().hasBacklog(context.nanoTime());
   }
 
   /**
@@ -237,7 +241,7 @@ public final class GroupMaintenance {
     LOGGER.info("shard {}: handing over to node {}, because {}", shard, target.nodeId(), reason);
 
     leader.startTransfer(target);
-    if (directory.isSlow()) {
+    if (isSlow()) {
       leader.expediteTransfer();
     }
   }
