@@ -312,3 +312,20 @@
     (is (= [[10]] (lsa/take-batch! (lsa/auto-ack channel) 100)))
     (is (nil? (lsa/take-batch! channel 100)))
     (is (thrown? IllegalArgumentException (lsa/take-batch! channel 4097)))))
+
+(deftest handlers-above-the-start-limit-all-run-at-once
+  (let [value-count 10000
+        channel (lsa/chan *client* (create-name) value-count)
+        gate (lsa/chan *client* (create-name) 1)
+        started (CountDownLatch. value-count)]
+    (dotimes [value value-count] (a/put! channel value))
+    (let [consumer (lsa/consume channel
+                                (fn [_]
+                                  (let [result (CompletableFuture.)]
+                                    (a/take! gate #(.complete result %))
+                                    (.countDown started)
+                                    result))
+                                {:concurrency value-count})]
+      (is (await-value (future (.await started) true)))
+      (run! a/close! [gate channel])
+      (is (nil? (await-value (.getCompletion consumer)))))))

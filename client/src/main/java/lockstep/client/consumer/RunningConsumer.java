@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import lockstep.client.channel.ChannelConsumer;
 import lockstep.client.channel.ConsumerOptions;
 import lockstep.client.channel.DeliverySource;
@@ -19,6 +20,7 @@ import lockstep.client.core.ConsumerWindow;
 import lockstep.client.core.TakerEpoch;
 import lockstep.client.core.WindowHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.ClientThreads;
 import lockstep.client.runtime.Waits;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
@@ -53,12 +55,15 @@ public final class RunningConsumer implements ChannelConsumer {
 
   private static final long BUDGET_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final AtomicInteger BUSY_CONSUMER_COUNT = new AtomicInteger();
+
   private final ClientRuntime runtime;
   private final DeliverySource<?> source;
   private final DeliveryProcessor<?> processor;
   private final ConsumerOptions options;
   private final ClientMemoryBudget.Share memory;
   private final HandlerPool executor;
+  private final StartLimit startLimit;
 
   /** Has this consumer from its start to its end. */
   private final Set<RunningConsumer> runningConsumers;
@@ -119,6 +124,11 @@ public final class RunningConsumer implements ChannelConsumer {
     this.options = options;
     this.memory = source.getDeliveryBudget();
     this.executor = new HandlerPool(options.threadFactory());
+    this.startLimit =
+        new StartLimit(
+            BUSY_CONSUMER_COUNT,
+            runtime.getCore().getBudget().requests::getUsedBytes,
+            () -> ClientThreads.scheduleCheck(this::endStartPeriod, StartLimit.PERIOD_MILLIS));
   }
 
   synchronized void start() {
@@ -241,8 +251,10 @@ public final class RunningConsumer implements ChannelConsumer {
     if (givesBack) {
       returnEarlyValues(countEarlyValues());
     }
+    int allowedCount =
+        prefetched.isEmpty() ? 0 : startLimit.countAllowedStarts(startingValues.size());
     for (Executor next = firstExecutor;
-        !prefetched.isEmpty() && (givesBack || runningCount < concurrency);
+        !prefetched.isEmpty() && (givesBack || (runningCount < concurrency && allowedCount-- > 0));
         next = executor) {
       TakeOutcome.Taken taken = prefetched.remove();
       startedCount++;
@@ -259,6 +271,11 @@ public final class RunningConsumer implements ChannelConsumer {
       runtime.getCore().schedule(EARLY_VALUE_CHECK_NANOS, () -> checkEarlyValues(arrivedCount));
     }
     endIfDue(concurrency);
+  }
+
+  private synchronized void endStartPeriod() {
+    startLimit.endPeriod();
+    advance();
   }
 
   private void adjustWindow(int concurrency) {
@@ -516,6 +533,7 @@ public final class RunningConsumer implements ChannelConsumer {
   private final class Work implements Runnable, DeliveryProcessor.Progress {
     private final TakeOutcome.Taken taken;
     private final int attemptNumber;
+    private final int startPeriod = startLimit.recordStart();
     private boolean hasSlot = true;
 
     /** The thread of {@link #run}, until that returns. Only that thread finds itself here. */
@@ -576,6 +594,7 @@ public final class RunningConsumer implements ChannelConsumer {
           settle(new Operation.Postpone(id, delayMillis), RunningConsumer.this::handleSettled);
         }
         getWindow().releaseValue(id);
+        startLimit.recordEnd(startPeriod);
         if (hasSlot) {
           hasSlot = false;
           runningCount--;

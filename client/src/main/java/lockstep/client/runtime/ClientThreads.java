@@ -5,7 +5,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** Daemon threads that run no application code, and end when they are idle. */
-final class ClientThreads {
+public final class ClientThreads {
   private static final ScheduledThreadPoolExecutor MONITOR = createMonitor();
 
   private ClientThreads() {}
@@ -27,7 +27,7 @@ final class ClientThreads {
   }
 
   /** Runs {@code check} after {@code delayMillis}, also if no client is open by then. */
-  static void scheduleCheck(Runnable check, long delayMillis) {
+  public static void scheduleCheck(Runnable check, long delayMillis) {
     var unused = MONITOR.schedule(check, delayMillis, TimeUnit.MILLISECONDS);
   }
 }
