@@ -23,6 +23,9 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
   /** Well before the deadline, because the output of a turn that misses it waits a whole cycle. */
   static final long MAX_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
+  /** Waking a thread for less work costs more than it saves. */
+  static final long MIN_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
   /** A longer turn, such as a slow function, delays no cycle and is not counted as using a core. */
   static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
@@ -129,7 +132,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
    * @param wakingCount the threads that will soon call {@link #startTurn}
    */
   boolean needsThread(long nowNanos, int wakingCount) {
-    long targetNanos = cycleNanos * MAX_TARGET_NANOS / MAX_CYCLE_NANOS;
+    long targetNanos = Math.max(MIN_TARGET_NANOS, cycleNanos * MAX_TARGET_NANOS / MAX_CYCLE_NANOS);
     long spareNanos = wakingCount * targetNanos;
     for (int index = 0; index < runningLoops.size(); index++) {
       T loop = runningLoops.get(index);

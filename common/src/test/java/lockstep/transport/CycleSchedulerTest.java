@@ -74,6 +74,16 @@ class CycleSchedulerTest {
   }
 
   @Test
+  void shortDeadlineAddsNoThreadForLittleWork() {
+    scheduler.finishTurn(network, 0);
+    assertThat(scheduler.startTurn(0)).isSameAs(network);
+    addLoop(CycleScheduler.MIN_TARGET_NANOS - 1, false);
+    assertThat(scheduler.needsThread(0, 0)).isFalse();
+    addLoop(2, false);
+    assertThat(scheduler.needsThread(0, 0)).isTrue();
+  }
+
+  @Test
   void syncDelaysNoCycle() {
     Loop wal = addLoop(MAX_TARGET_NANOS, true);
     scheduler.finishTurn(network, 0);

@@ -35,7 +35,8 @@ class HeldEnvelopesTest {
           createStub(WriteAheadLog.class, (name, arguments) -> syncedPosition),
           shard -> 0);
 
-  private static <T> T createStub(Class<T> type, BiFunction<String, Object[], @Nullable Object> handler) {
+  private static <T> T createStub(
+      Class<T> type, BiFunction<String, Object[], @Nullable Object> handler) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
