@@ -82,4 +82,5 @@ A wrong answer costs more than a wait, so both now wait.
 A server that runs and answers nobody cannot be excluded by any rule, since it sees exactly what it sees when B is down and A restarts.
 
 The cost: if all three replicas of a shard are down at once and only two return, they wait for the third, as after a power loss.
-The model has a `force` step now, and finds the old violation if a stopped peer keeps its ids.
+The model has a `force` step now, and finds a violation if a stopped peer keeps its ids. The lists of such peers made its test take 131 s.
+Treating the two hosts and the two peers as interchangeable lowered that to 37 s.

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,35 +94,88 @@ final class RestartProofModel {
       isOpen = false;
     }
 
-    /** Returns the state with its ids renamed in the order of their first use. */
+    /**
+     * Returns the state with its ids renamed in the order of their first use. Hosts and peers are
+     * interchangeable, so it lists each in the direction that their signatures select.
+     */
     String createKey() {
+      List<Integer> hosts = orderBySignature(markers.size(), this::computeHostSignature);
+      List<Integer> peers =
+          orderBySignature(storedIds.size(), peer -> computePeerSignature(peer, hosts));
       List<Integer> ids = new ArrayList<>(List.of(NO_ID));
       StringBuilder key = new StringBuilder();
-      for (Marker marker : markers) {
+      for (int index : hosts) {
+        Marker marker = markers.get(index);
         if (marker == null) {
           key.append('-');
         } else {
           appendId(key, ids, marker.hostId);
           appendId(key, ids, canMatch(marker.previousId) ? marker.previousId : NO_ID);
-          appendBits(key, marker.holders, marker.needsAllHolders, marker.listsShard);
-          appendBits(key, marker.unawarePeers, false, false);
+          appendBits(
+              key, reorder(marker.holders, peers), marker.needsAllHolders, marker.listsShard);
+          appendBits(key, reorder(marker.unawarePeers, peers), false, false);
         }
       }
       for (Disk copy : List.of(disk, image)) {
         Token token = copy.token;
         boolean hasToken = token != null && (canMatch(token.hostId) || canMatch(token.nextId));
-        appendBits(key, copy.reachedMarkers, copy.hasAllPromises, hasToken);
+        appendBits(key, reorder(copy.reachedMarkers, hosts), copy.hasAllPromises, hasToken);
         if (token != null && hasToken) {
           appendId(key, ids, token.hostId);
           appendId(key, ids, token.nextId);
-          appendBits(key, token.holders, token.listsShard, false);
+          appendBits(key, reorder(token.holders, peers), token.listsShard, false);
         }
       }
       // All ids that only peers have are equivalent, since none can match again.
-      storedIds.forEach(id -> key.append((char) ('1' + ids.indexOf(id))));
-      appendBits(key, registeredPeers, isOpen, false);
-      appendBits(key, mismatchedPeers, false, false);
-      return key.append(host).toString();
+      peers.forEach(peer -> key.append((char) ('1' + ids.indexOf(storedIds.get(peer)))));
+      appendBits(key, reorder(registeredPeers, peers), isOpen, false);
+      appendBits(key, reorder(mismatchedPeers, peers), false, false);
+      return key.append(hosts.indexOf(host)).toString();
+    }
+
+    private int computeHostSignature(int index) {
+      Marker marker = markers.get(index);
+      int bits =
+          (index == host ? 4 : 0)
+              + getBit(disk.reachedMarkers, index) * 2
+              + getBit(image.reachedMarkers, index);
+      return bits * 64
+          + (marker == null
+              ? 0
+              : 1 + marker.holders + 4 * marker.unawarePeers + (marker.listsShard ? 16 : 0));
+    }
+
+    private int computePeerSignature(int peer, List<Integer> hosts) {
+      int bits = getBit(registeredPeers, peer) * 2 + getBit(mismatchedPeers, peer);
+      for (int index : hosts) {
+        Marker marker = markers.get(index);
+        if (marker != null) {
+          bits = bits * 4 + getBit(marker.holders, peer) * 2 + getBit(marker.unawarePeers, peer);
+          bits = bits * 2 + (storedIds.get(peer) == marker.hostId ? 1 : 0);
+        }
+      }
+      return bits * 2 + (storedIds.get(peer) == NO_ID ? 1 : 0);
+    }
+
+    private static List<Integer> orderBySignature(int count, IntUnaryOperator signature) {
+      boolean isReversed = signature.applyAsInt(0) > signature.applyAsInt(count - 1);
+      List<Integer> order = new ArrayList<>(count);
+      for (int index = 0; index < count; index++) {
+        order.add(isReversed ? count - 1 - index : index);
+      }
+      return order;
+    }
+
+    private static int reorder(int mask, List<Integer> order) {
+      int result = 0;
+      for (int index = 0; index < order.size(); index++) {
+        result |= getBit(mask, order.get(index)) << index;
+      }
+      return result;
+    }
+
+    private static int getBit(int mask, int index) {
+      return (mask >> index) & 1;
     }
 
     private boolean canMatch(int id) {
