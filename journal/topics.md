@@ -67,4 +67,29 @@ Single runs on three servers of 2 cores, on a machine that other jobs kept overl
 | `bench topic --subscriptions 0 --stopped 2 --in-flight 8192` | 230,769 puts/s at 16 µs of server CPU. Two subscriptions then each read 5.3 million events at 318,000 and 389,000/s |
 | `bench dispatch --rate 8000 --scale 0.02 --clients 32` | 297 µs of server CPU per task |
 | The same with `--publish captured` | 336 µs |
-| The same with `--publish computed` | 624 µs, and it reached only 5,982/s. Such a key costs a second run and usually another shard |
+| The same with `--publish computed`, then one busy key | 624 µs, and it reached only 5,982/s |
+
+### Against the targets
+
+On 32 otherwise idle cores of an AMD EPYC, with up to 4% steal. The warm-ups were short, so the CPU figures include compilation.
+
+| Run | Three runs | Target |
+|---|---|---|
+| `bin/peers --rows topic --best --warmup-s 15 --native-warmup-s 3 --duration-s 6` | 216,070, 157,500 and 197,986/s at 27 to 38 µs of server CPU. NATS 2.9.10 with 3 streams: 37,342, 31,498 and 35,823/s at 249 to 288 µs | 5.0 to 5.8 times; 2 is met |
+| `bench dispatch --scale 0.05 --warmup-s 32 --duration-s 10 --in-flight 2048 --publish captured`, on 3 servers of 3 cores and 7 cores of clients | 37,382, 33,422 and 38,134/s at 168, 182 and 174 µs | |
+| At the same time on the other 16 cores, `--publish computed` | 31,356, 33,590 and 30,259/s at 218, 215 and 226 µs | 0.79 to 1.0 of the rate, at 1.18 to 1.30 times the CPU; 0.5 is met |
+| The same data at `--rate 30000`, without events and with `--publish captured`, both at once and unpinned | 165, 148 and 128 µs, against 229, 177 and 155 µs | 39%, 19% and 21% more; 25% is not shown |
+
+The last row is no steady state: both clusters still had the backlog of their warm-up, and every task was late. It needs one cluster at a time. In the closed loops the clients kept 6 of their 7 cores busy, so the ratio of CPU is the safer figure.
+NATS got 43,709/s at 111 µs on servers of 2 cores, where Lockstep got 83,026/s with its clients short of cores (one run on a busy machine). So 12 cores gained NATS nothing, and other values of `--nats-streams` were not tried.
+
+A transaction that discovers the key of a topic keeps its rank, so its other participants do not grant again. The runs above include that. Its gain by itself was only counted: one proposal for the second round, instead of one for each participant.
+
+```sh
+bin/lockstep bench dispatch --nodes 5 --scale 0.05 --server-jvm-option=-Xmx512m --server-cores 0-3/4-7/8-11/12-15/16-19 --client-cores 20-31 \
+  --backlog-mib 2560 --kill-server-at 5 --recover-after-s 5 --rebuild-server-at 25 --warmup-s 25 --duration-s 150
+```
+
+In one run, that published five heaps (13.4 million events) in 112 s beside 30,000 tasks/s, with no error and a clean audit. The rebuild took 12 s. The stopped subscription caught up at 391,000/s, and the new one at 636,000/s,
+mostly after dispatch had ended. Dispatch missed its target: 190 tasks were late from 110 s on, by up to 0.6 s, and 31,862 around the rebuild. Refills are not paced, and compete with dispatch as equals; whether servers or clients were the limit was not examined.
+With heaps of 256 MiB, a server that restarted under such a load ran short of heap, and the run failed.
