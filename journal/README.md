@@ -17,7 +17,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Transactions | [Sequencing](sequencing.md), [moving keys](key-moves.md), [routing to pools](key-routing.md), [retries in an outage](outage-retries.md), [key prediction](key-prediction.md), [turns on a full channel](turns-for-transactional-puts.md) |
 | Channels in a shard | [The state machine](channels.md), [retry delays](retry-delays.md), [delays, ordering keys and fencing](work-queue.md) |
 | Channels in a client | [One queue per channel](channel-queue.md), [takes and `alts!`](takes-end-with-an-answer.md), [deliveries and consumers](delivery-identity.md), [transducers](stateless-transducers.md), [failures on a port](port-failures.md) |
-| Client | [Sessions](client-sessions.md), [reads after asynchronous swaps](reads-after-asynchronous-swaps.md), [a refused client](refused-client.md), [memory per holder](client-memory-holders.md) |
+| Client | [Sessions](client-sessions.md), [admission of handlers](client-run-queue.md), [reads after asynchronous swaps](reads-after-asynchronous-swaps.md), [a refused client](refused-client.md), [memory per holder](client-memory-holders.md) |
 | Function shipping | [Bytecode](function-shipping.md), [libraries](libraries.md), [time zone and locale](caller-locale.md), [classes of stored values](stored-classes.md) |
 | Sandbox | [Stopping a function](sandbox.md), [repeatable runs](repeatable-runs.md), [allocation checks](allocation-without-the-watchdog.md) |
 | Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
