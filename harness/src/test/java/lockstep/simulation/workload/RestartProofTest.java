@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.partitioningBy;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -428,6 +430,21 @@ class RestartProofTest {
     nodes.assertUnanswered(read);
     holder.endOutage();
     assertThat(nodes.awaitResult(read)).isEqualTo(20);
+  }
+
+  /** A running observer would keep the host ids from before the command. */
+  @Test
+  void forceRefusesUntilAServerThatIsCutOffFromItsPeersHasStopped() throws IOException {
+    nodes.scheduler.runFor(SECOND);
+    nodes.separate(observer.getHost(), List.of(restarted, holder));
+    restarted.startOutage(true);
+    restarted.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    assertThatThrownBy(nodes::runForce).hasMessageContaining("is running, but does not answer");
+
+    observer.startOutage(false);
+    nodes.runForce();
+    assertResumes(1);
   }
 
   /** The observer stores the host id after the first answer, which must not count later. */
