@@ -8,17 +8,20 @@ The plan was to make the batch the unit of that work. This entry explains why th
 ## Method
 
 The scratch benchmark of [link-cost.md](link-cost.md) ran two versions in one JVM, in alternating windows: 16 leaders and 32 followers on one thread, 60 tasks per round, a trivial function.
-It takes 19 to 25 µs per task, where the same code takes about 43 on real servers. Two copies of one version differ by up to 4%, and each row is one run. Only the two figures of a row are comparable.
+It takes 19 to 25 µs per task, where the same code takes about 43 on real servers. Two copies of one version differ by up to 5%, so the table has one run with two copies of each, in mirrored order. No row is clearly above that noise.
 
 ## Changes
 
-| Change | Before, µs | After |
-|---|---|---|
-| Channel names are interned as they are decoded; short lists have two classes, so the JIT inlines their calls; the search for a tag reads words; an empty list and a short integer are read first | 25.2 | 24.1 |
-| A follower decodes a decision without copying it; an attempt is prefetched only for its last grant; an object without attributes needs no reader | 19.8 | 18.8 |
-| Admission reads no record while the shard has had no large one | Not measured alone | |
-| One table of remote objects in place of one per owner; a link knows its size without its queue | 19.5 | 19.0 |
-| A run reuses the hashed names of its prediction | Not measured. Hashing them was 0.6% of a hub's profile | |
+| Change, each on top of the last | µs, two copies |
+|---|---|
+| None | 21.8, 22.4 |
+| Channel names are interned as they are decoded; short lists have two classes, so the JIT inlines their calls; the search for a tag reads words; an empty list and a short integer are read first | 21.6, 21.2 |
+| A follower decodes a decision without copying it; an attempt is prefetched only for its last grant; an object without attributes needs no reader. **Reverted** | 21.6, 21.7 |
+| Admission reads no record while the shard has had no large one | 21.2, 20.7 |
+| One table of remote objects in place of one per owner; a link knows its size without its queue | 20.6, 19.6 |
+| A run reuses the hashed names of its prediction | Not measured. Hashing them was 0.6% of a hub's profile |
+
+Two further runs of all changes gave 7% and, in the other order, 1%. So the gain is about 1 to 2 µs of this benchmark. Transfers through a hub took 13.0 µs before and after.
 
 ## A name that the client cannot predict
 
@@ -56,5 +59,5 @@ Huge pages were on already, also for compiled code.
 **What limits it.** 57,000 samples of real servers fell on 22,500 instructions in 9,500 cache lines of code, and no instruction had more than 0.8%. The scratch benchmark allocates 12 KB per task,
 and its time follows the objects that a step touches for the first time since a commit. No step is left whose removal keeps the promises and saves more than about 2%.
 
-**Wrong guesses.** G1's fences looked like the cause of many slow stores. They are 2%. And with trap limits of 0 a profiler attributes stalls to inlined branches that never run,
+**Wrong guesses.** The reverted row first showed 5%, as the second of two versions in a JVM. So had the row before it.  G1's fences looked like the cause of many slow stores. They are 2%. And with trap limits of 0 a profiler attributes stalls to inlined branches that never run,
 such as a follower's reply to a client, so its leaves mislead and only its subtrees count.

@@ -1,10 +1,7 @@
 package lockstep.shard.link;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import lockstep.wire.Codec;
-import lockstep.wire.MalformedDataException;
 import lockstep.wire.Tag;
 import lockstep.wire.WireReader;
 import lockstep.wire.WireWriter;
@@ -19,7 +16,7 @@ public final class EncodedCommand {
       new Codec<>() {
         @Override
         public void write(WireWriter writer, EncodedCommand command) {
-          writer.writeBytes(command.getBytes());
+          writer.writeBytes(command.bytes);
         }
 
         @Override
@@ -28,43 +25,19 @@ public final class EncodedCommand {
         }
       };
 
-  /** Has the format of {@link #CODEC}, and decodes a command without copying its bytes. */
-  public static final Codec<EncodedCommand> DECODING_CODEC =
-      new Codec<>() {
-        @Override
-        public void write(WireWriter writer, EncodedCommand command) {
-          writer.writeBytes(command.getBytes());
-        }
-
-        @Override
-        public EncodedCommand read(WireReader reader) {
-          int length = reader.readLength();
-          int endOffset = reader.getOffset() + length;
-          LinkCommand command = LinkCommand.CODEC.read(reader);
-          if (reader.getOffset() != endOffset) {
-            throw new MalformedDataException(
-                "a link command does not have its " + length + " bytes");
-          }
-          return new EncodedCommand(command);
-        }
-      };
-
   private static final int COMMIT_TAG = LinkCommand.Commit.class.getAnnotation(Tag.class).value();
 
-  // At least one is present.
-  private byte @Nullable [] bytes;
+  final byte[] bytes;
   private @Nullable LinkCommand decoded;
 
   EncodedCommand(byte[] bytes) {
     this.bytes = bytes;
   }
 
-  private EncodedCommand(LinkCommand command) {
-    decoded = command;
-  }
-
   public static EncodedCommand encode(LinkCommand command) {
-    return new EncodedCommand(command);
+    EncodedCommand encoded = new EncodedCommand(LinkCommand.CODEC.encode(command));
+    encoded.decoded = command;
+    return encoded;
   }
 
   /**
@@ -83,34 +56,26 @@ public final class EncodedCommand {
     return encoded;
   }
 
-  /** Encodes the command at most once. */
-  byte[] getBytes() {
-    if (bytes == null) {
-      bytes = LinkCommand.CODEC.encode(decode());
-    }
-    return bytes;
-  }
-
   public int countBytes() {
-    return getBytes().length;
+    return bytes.length;
   }
 
   /** Decodes the bytes at most once. */
   public LinkCommand decode() {
     if (decoded == null) {
-      decoded = LinkCommand.CODEC.decode(requireNonNull(bytes));
+      decoded = LinkCommand.CODEC.decode(bytes);
     }
     return decoded;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof EncodedCommand command && Arrays.equals(getBytes(), command.getBytes());
+    return other instanceof EncodedCommand command && Arrays.equals(bytes, command.bytes);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(getBytes());
+    return Arrays.hashCode(bytes);
   }
 
   @Override

@@ -139,8 +139,8 @@ public final class Link {
 
   /** Adds {@code command}, which is no {@link LinkCommand.Recovery}. */
   void addEncodedCommand(EncodedCommand command) {
-    outbox.addLast(command.getBytes());
+    outbox.addLast(command.bytes);
     outboxSize++;
-    outboxBytes += COMMAND_OVERHEAD_BYTES + command.countBytes();
+    outboxBytes += COMMAND_OVERHEAD_BYTES + command.bytes.length;
   }
 }

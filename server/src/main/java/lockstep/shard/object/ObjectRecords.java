@@ -28,11 +28,6 @@ final class ObjectRecords {
   /** Enough for all but the name and the value, without a validator or metadata. */
   private static final int TYPICAL_HEADER_BYTES = 16;
 
-  /** The size of attributes without a validator or metadata: the kind and two presence bytes. */
-  private static final int KIND_ONLY_ATTRIBUTE_BYTES = 3;
-
-  private static final ObjectKind[] KINDS = ObjectKind.values();
-
   private ObjectRecords() {}
 
   static byte[] createRecord(ObjectName name, StoredObject object, RecordPool pool) {
@@ -105,10 +100,7 @@ final class ObjectRecords {
   }
 
   static StoredObject decodeObject(byte[] record) {
-    int nameEnd = getNameEnd(record);
-    if (record[nameEnd] == KIND_ONLY_ATTRIBUTE_BYTES) {
-      return new StoredObject(KINDS[record[nameEnd + 1]], copyValue(record), null, null);
-    }
+
     Attributes attributes = readAttributes(readAfterName(record));
     return new StoredObject(
         attributes.kind(), copyValue(record), attributes.validator(), attributes.metadata());

@@ -27,7 +27,6 @@ import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.transaction.Execution;
 import lockstep.shard.transaction.Outcome;
 import lockstep.wire.Codec;
-import lockstep.wire.CodecField;
 import lockstep.wire.FormatVersion;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -352,8 +351,7 @@ public sealed interface Command {
 
   /** Consumes the next command of the link from {@code source}. */
   @Tag(30)
-  record Receive(int source, @CodecField("DECODING_CODEC") EncodedCommand encoded)
-      implements Command {
+  record Receive(int source, EncodedCommand encoded) implements Command {
     public LinkCommand command() {
       return encoded.decode();
     }

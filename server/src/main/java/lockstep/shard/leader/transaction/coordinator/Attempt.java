@@ -96,9 +96,6 @@ final class Attempt extends Ticket {
   /** Whether a participant has queued the attempt instead of granting it at once. */
   boolean hasWaited;
 
-  /** Only for {@link AttemptPrefetch}: the grants of this attempt in its batch. */
-  int batchedGrantCount;
-
   boolean hasEnded;
   long proposalNanos;
 
@@ -165,15 +162,12 @@ final class Attempt extends Ticket {
   }
 
   boolean isGranted() {
-    return countMissingGrants() == 0;
-  }
-
-  int countMissingGrants() {
-    int count = 0;
     for (Part part : parts) {
-      count += part.values == null ? 1 : 0;
+      if (part.values == null) {
+        return false;
+      }
     }
-    return count;
+    return true;
   }
 
   long countReservedBytes() {

@@ -25,23 +25,20 @@ public final class AttemptPrefetch {
   }
 
   /**
-   * Reads a field of each object that the runs of the completed attempts use, adds their local keys
-   * to {@code records}, and empties the batch. Returns a number that the caller must store.
+   * Reads a field of each object that a run of the attempts uses, adds their local keys to {@code
+   * records}, and empties the batch. Returns a number that the caller must store.
    */
   public int loadAttempts(RecordPrefetch records) {
     int sum = 0;
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
-      attempt.batchedGrantCount++;
-      sum += attempt.parts.length + attempt.footprint.countNames();
+      sum += attempt.parts.length + attempt.job.forwardNumber() + attempt.footprint.countNames();
     }
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
-      if (attempt.footprint.countNames() <= MAX_NAME_COUNT
-          && attempt.countMissingGrants() <= attempt.batchedGrantCount) {
+      if (attempt.footprint.countNames() <= MAX_NAME_COUNT) {
         sum += loadAttempt(attempt, records);
       }
-      attempt.batchedGrantCount = 0;
     }
     attempts.clear();
     return sum;
