@@ -60,8 +60,8 @@ final class PlantedBugs {
         new PlantedBug(
             "a coordinator compares the counts of two owners of a key",
             "shard.leader.transaction.coordinator.RemoteObjects",
-            "Owner owner = owners[shard];",
-            "shard = 0; Owner owner = owners[shard];"),
+            "super(name, owner);",
+            "super(name);"),
         new PlantedBug(
             "a restarted link repeats an adoption",
             "shard.state.StateRecovery",
