@@ -20,7 +20,8 @@
       (catch LinkageError error (assoc details :error error)))))
 
 (defn peek-values [^RemoteChannel channel {:keys [state limit] :as options}]
-  (check-argument (every? #{:state :limit} (keys options)) "no option other than :state and :limit" options)
+  (doseq [option (keys options)]
+    (check-argument (#{:state :limit} option) "no option other than :state and :limit" option))
   (check-argument (or (nil? state) (states state)) ":held, :buffered or :delayed as :state" state)
   (check-argument (or (nil? limit) (and (pos-int? limit) (<= limit ValueListing/MAX_COUNT)))
                   "a :limit from 1 to 1,000" limit)

@@ -98,11 +98,12 @@
 (deftest bad-arguments-are-refused
   (let [channel (lsa/chan *client* (create-name) 1)
         servers (testing/servers *cluster*)]
+    (is (thrown-with-msg? IllegalArgumentException #"but got :status"
+                          (lsa/peek-values channel {:status :held})))
     (are [form] (thrown? IllegalArgumentException form)
       (lsa/peek-values channel {:state :stuck})
       (lsa/peek-values channel {:limit 0})
       (lsa/peek-values channel {:limit 1001})
-      (lsa/peek-values channel {:status :held})
       (lsa/peek-values (a/chan))
       (lsa/set-buffer! channel 0)
       (lsa/set-buffer! channel 3000000000)

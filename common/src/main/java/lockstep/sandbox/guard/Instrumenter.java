@@ -63,9 +63,20 @@ public final class Instrumenter extends ClassVisitor {
           "clojure/lang/Volatile");
 
   /** Lets {@code ThreadLocalRandom.current} return the stream of the run. */
-  private static final Remapper RANDOM_REMAPPER =
+  private static final Remapper SHIPPED_CODE_REMAPPER =
       new SimpleRemapper(
-          Opcodes.ASM9, "java/util/concurrent/ThreadLocalRandom", "java/util/Random");
+          Opcodes.ASM9, "java/util/concurrent/ThreadLocalRandom", "java/util/Random") {
+        /** Links the validators and comparators that release 0.3 or earlier stored. */
+        @Override
+        public String mapMethodName(String owner, String name, String descriptor) {
+          boolean isReleasedGetName =
+              name.equals("getName")
+                  && descriptor.equals("()Llockstep/protocol/ObjectName;")
+                  && (owner.startsWith("lockstep/handle/")
+                      || owner.equals("lockstep/value/Handle"));
+          return isReleasedGetName ? "getObjectName" : name;
+        }
+      };
 
   /** Indexed by the operand of NEWARRAY, minus T_BOOLEAN. */
   private static final int[] PRIMITIVE_BYTES = {1, 2, 4, 8, 1, 2, 4, 8};
@@ -99,7 +110,8 @@ public final class Instrumenter extends ClassVisitor {
   public static byte[] instrumentShippedClass(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(0);
-    reader.accept(new ClassRemapper(new Instrumenter(reader, writer, true), RANDOM_REMAPPER), 0);
+    reader.accept(
+        new ClassRemapper(new Instrumenter(reader, writer, true), SHIPPED_CODE_REMAPPER), 0);
     return writer.toByteArray();
   }
 
