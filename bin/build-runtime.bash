@@ -1,5 +1,6 @@
 # Sourced by bin/lockstep in a checkout. Builds the project if its sources have changed, and sets
-# $runtime to a directory with the jars and a MODULE.classpath file for each module.
+# $runtime to a directory with the jars and a MODULE.classpath file for each module. The client
+# reads server.classpath to open a backup.
 # shellcheck shell=bash disable=SC2154 # bin/lockstep sets $root.
 
 modules=(common client server examples harness)

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The server archive. bin/lockstep depends on this layout. -->
+<!-- The server archive. bin/lockstep and server.classpath depend on this layout. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>archive</id>
   <formats><format>tar.gz</format></formats>
@@ -38,6 +38,10 @@
     <file>
       <source>src/main/resources/lockstep/local/server.jvm-options</source>
       <outputDirectory>conf</outputDirectory>
+    </file>
+    <file>
+      <source>src/archive/server.classpath</source>
+      <outputDirectory>lib/client</outputDirectory>
     </file>
     <file><source>../README.md</source></file>
     <file><source>../CHANGELOG.md</source></file>

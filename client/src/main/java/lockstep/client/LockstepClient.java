@@ -13,7 +13,6 @@ import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -198,17 +197,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
    * @throws IOException if the file is missing, damaged or from a later release
    */
   public Snapshot openBackup(Path path) throws IOException {
-    SnapshotSource.BackupOpener opener =
-        ServiceLoader.load(SnapshotSource.BackupOpener.class, LockstepClient.class.getClassLoader())
-            .findFirst()
-            .or(() -> ServiceLoader.load(SnapshotSource.BackupOpener.class).findFirst())
-            .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "reading a backup needs the library lockstep/lockstep-server: add it to the dependencies,"
-                            + " with the version of lockstep/lockstep-client. In a checkout, use `bin/lockstep repl`"
-                            + " or `bin/lockstep classpath --testing`"));
-    return Snapshot.open(this, opener.openBackup(path), openSnapshots);
+    return Snapshot.open(this, BackupOpenerLoader.loadOpener().openBackup(path), openSnapshots);
   }
 
   @SuppressWarnings("unchecked")

@@ -59,9 +59,12 @@ class ServerArchiveIT {
       String servers = readyLine.substring("ready ".length());
       String program =
           """
-          (require '[lockstep.core :as ls])
-          (with-open [client (ls/connect "%s")]
-            (println "result" (swap! (ls/atom client "counter" 6) #(* %% 7))))
+          (require '[clojure.java.shell :as shell] '[lockstep.core :as ls])
+          (with-open [client (ls/connect "%1$s")]
+            (let [counter (ls/atom client "counter" 6)]
+              (shell/sh "bin/lockstep" "backup" "--servers" "%1$s" "--output" "%2$s")
+              (with-open [backup (ls/open-backup client "%2$s")]
+                (println "result" (swap! counter #(* %% 7)) (ls/get-value backup counter)))))
           """;
       String output =
           runCommand(
@@ -71,8 +74,8 @@ class ServerArchiveIT {
               runCommand(0, "bin/lockstep", "classpath"),
               "clojure.main",
               "-e",
-              program.formatted(servers));
-      assertThat(output).endsWith("result 42");
+              program.formatted(servers, directory.resolve("monday.backup")));
+      assertThat(output).endsWith("result 42 6");
     } finally {
       dev.destroy();
       dev.waitFor();
