@@ -16,9 +16,13 @@ public sealed interface CutMessage {
     long cutId();
   }
 
-  /** Asks for {@link Ready}, so that no leader pauses while another is down or slow. */
+  /**
+   * Asks for {@link Ready}, so that no leader pauses while another is down or slow.
+   *
+   * @param principals those of the waiting callers, for which the leader may evict other cuts
+   */
   @Tag(0)
-  record Probe(long cutId) implements CutMessage {}
+  record Probe(long cutId, List<String> principals) implements CutMessage {}
 
   /** The leader has reserved memory for the cut. */
   @Tag(1)
@@ -49,7 +53,7 @@ public sealed interface CutMessage {
   @Tag(6)
   record Refused(long cutId, @Nullable String excess) implements Answer {}
 
-  /** Frees a cut that has failed. */
+  /** Frees a cut that has failed, or lost a part. Shard 0 forwards it to the other shards. */
   @Tag(7)
   record Drop(long cutId) implements CutMessage {}
 }

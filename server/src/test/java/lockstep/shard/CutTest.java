@@ -38,6 +38,7 @@ class CutTest {
       fixture.shards.get(HOME).memory.openAccount(MemoryBudget.Use.STATE);
   private long lastHolderId;
   private long freeBytes;
+  private String principal = "";
 
   @BeforeEach
   void createKey() {
@@ -51,6 +52,7 @@ class CutTest {
 
   private TestClient requestCut(long ttlMillis) {
     TestClient client = createReader(ClientMessage.OpenSnapshot.SHARD);
+    client.principal = principal;
     client.sendMessage(
         new ClientMessage.OpenSnapshot(
             1, CommitReceipt.NONE, 0, 0, false, ++lastHolderId, ttlMillis));
@@ -69,6 +71,24 @@ class CutTest {
 
   private long takeCut() {
     return awaitCut(requestCut(TTL_MILLIS));
+  }
+
+  private long takeCut(String callerPrincipal) {
+    principal = callerPrincipal;
+    return takeCut();
+  }
+
+  private void checkRefusal(String callerPrincipal) {
+    principal = callerPrincipal;
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(requestCut(TTL_MILLIS).findMessages(ServerMessage.ReadRefused.class)).hasSize(1);
+  }
+
+  private void createFillers(int count) {
+    for (int index = 0; index < count; index++) {
+      homeClient.append("a", fixture.createName("filler" + index, HOME));
+    }
+    fixture.settle();
   }
 
   private void closeSnapshot(long holderId) {
@@ -217,7 +237,9 @@ class CutTest {
 
     // The fixture restores each new follower from a checkpoint.
     fixture.failOver(HOME);
-    assertThat(scanCut(cutId)).containsExactly(LOST);
+    assertThat(scanCut(cutId)).containsOnly(LOST);
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(scanCut(cutId)).containsExactly(LOST, LOST, LOST);
   }
 
   @Test
@@ -322,18 +344,110 @@ class CutTest {
     assertThat(scanCut(cutId)).doesNotContain(LOST);
 
     homeClient.append("b", secondKey);
-    fixture.advanceTime(Duration.ofMillis(50));
-    assertThat(scanCut(cutId)).containsExactly(LOST);
+    // A shard with a small part of the pool waits for one tick.
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(scanCut(cutId)).containsExactly(LOST, LOST, LOST);
     assertThat(getUsedBytes()).isZero();
+  }
+
+  @Test
+  void excessEndsEveryCutThatCausesItInOneTick() {
+    homeClient.append("x".repeat(500_000), key);
+    fixture.settle();
+    MemoryBudget memory = new MemoryBudget(100 << 20, 1 << 20);
+    fixture.shards.get(HOME).memory = memory;
+    fixture.failOver(HOME);
+    for (int count = 0; count < 20; count++) {
+      takeCut();
+    }
+    fixture.connect(HOME).append("b", key);
+    fixture.runTick();
+    assertThat(memory.getPool(MemoryBudget.Use.SNAPSHOTS).getUsedBytes())
+        .isBetween(3_900_000L, 4_500_000L);
+  }
+
+  @Test
+  void excessEndsACutOfThePrincipalThatHoldsTheMost() {
+    limitMemory();
+    ObjectName secondKey = fixture.createName("second", HOME);
+    homeClient.append("x".repeat(8_000), key);
+    homeClient.append("x".repeat(10_000), secondKey);
+    long largestCut = takeCut("billing");
+    homeClient.append("b", key);
+    long firstCut = takeCut("greedy");
+    takeCut("greedy");
+    long lastCut = takeCut("greedy");
+    homeClient.append("b", secondKey);
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(scanCut(largestCut)).doesNotContain(LOST);
+    assertThat(scanCut(firstCut)).containsOnly(LOST);
+    assertThat(scanCut(lastCut)).doesNotContain(LOST);
+  }
+
+  @Test
+  void principalThatFillsThePoolLosesACutToAnother() {
+    limitMemory();
+    createFillers(500);
+    List<Long> cutIds = List.of(takeCut("greedy"), takeCut("greedy"), takeCut("greedy"));
+    checkRefusal("greedy");
+
+    long cutId = takeCut("billing");
+    checkRefusal("greedy");
+    checkRefusal("billing");
+    assertThat(scanCut(cutId)).containsExactly("1:a");
+    assertThat(scanCut(cutIds.get(0))).containsOnly(LOST);
+    assertThat(scanCut(cutIds.get(1))).containsExactly("1:a");
+  }
+
+  @Test
+  void principalThatFillsTheCutTableLosesACutToAnother() {
+    long oldestCut = takeCut("billing");
+    List<Long> cutIds = new ArrayList<>();
+    while (cutIds.size() < Limits.MAX_CUT_COUNT - 1) {
+      cutIds.add(takeCut("greedy"));
+    }
+    checkRefusal("greedy");
+
+    assertThat(scanCut(takeCut("billing"))).containsExactly("1:a");
+    assertThat(scanCut(oldestCut)).containsExactly("1:a");
+    assertThat(scanCut(cutIds.get(0))).containsOnly(LOST);
+    assertThat(scanCut(cutIds.get(1))).containsExactly("1:a");
+  }
+
+  @Test
+  void refusalOfOnePrincipalSparesACallerThatArrivedAfterTheProbe() {
+    limitMemory();
+    createFillers(500);
+    for (int count = 0; count < 3; count++) {
+      takeCut("greedy");
+    }
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.holdMessages(isCutMessage(CutMessage.Refused.class));
+    TestClient greedyCaller = requestCut(TTL_MILLIS);
+    principal = "billing";
+    TestClient caller = requestCut(TTL_MILLIS);
+    fixture.releaseMessages();
+
+    assertThat(scanCut(awaitCut(caller))).containsExactly("1:a");
+    assertThat(greedyCaller.findMessages(ServerMessage.ReadRefused.class)).hasSize(1);
+  }
+
+  @Test
+  void waitingCallersOfOnePrincipalDoNotExcludeAnother() {
+    takeCut("greedy");
+    TestClient caller = requestCut(TTL_MILLIS);
+    while (caller.messages.isEmpty()) {
+      caller = requestCut(TTL_MILLIS);
+    }
+    assertThat(caller.findMessages(ServerMessage.ReadRefused.class)).hasSize(1);
+    assertThat(scanCut(takeCut("billing"))).containsExactly("1:a");
   }
 
   @Test
   void cutThatExceedsThePoolIsRefusedWithoutAPause() {
     limitMemory();
-    for (int index = 0; index < 2000; index++) {
-      homeClient.append("a", fixture.createName("filler" + index, HOME));
-    }
-    fixture.settle();
+    createFillers(2000);
 
     assertThat(requestCut(TTL_MILLIS).findMessages(ServerMessage.ReadRefused.class))
         .singleElement()
@@ -349,8 +463,7 @@ class CutTest {
     for (int count = 0; count < Limits.MAX_CUT_COUNT; count++) {
       takeCut();
     }
-    fixture.advanceTime(Duration.ofSeconds(1));
-    assertThat(requestCut(TTL_MILLIS).findMessages(ServerMessage.ReadRefused.class)).hasSize(1);
+    checkRefusal(principal);
 
     closeSnapshot(1);
     assertThat(scanCut(takeCut())).containsExactly("1:a");

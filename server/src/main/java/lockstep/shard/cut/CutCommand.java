@@ -24,5 +24,5 @@ public sealed interface CutCommand {
   record Drop(long cutId) implements CutCommand {}
 
   /** One open snapshot of a client, which lasts for at most {@code ttlMillis}. */
-  record Holder(long id, long ttlMillis) {}
+  record Holder(long id, long ttlMillis, String principal) {}
 }

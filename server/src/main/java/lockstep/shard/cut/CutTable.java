@@ -61,6 +61,10 @@ public final class CutTable {
     return Collections.unmodifiableCollection(cuts.values());
   }
 
+  public boolean hasCut(long cutId) {
+    return cuts.containsKey(cutId);
+  }
+
   /** Returns null if the cut has ended, or if this replica has loaded a later checkpoint. */
   public @Nullable CutContent findContent(long cutId) {
     return contents.get(cutId);

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class CutDriver {
   static final int SHARD = ClientMessage.OpenSnapshot.SHARD;
 
+  /** Beyond this, only a principal that has no waiting caller may add one. */
   private static final int MAX_CALLER_COUNT = 4096;
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -49,10 +50,19 @@ public final class CutDriver {
     CAPTURING
   }
 
-  private record Caller(ClientEndpoint client, ClientMessage.OpenSnapshot request) {}
+  private record Caller(ClientEndpoint client, ClientMessage.OpenSnapshot request) {
+    String getPrincipal() {
+      return client.getPrincipal();
+    }
+
+    CutCommand.Holder createHolder() {
+      return new CutCommand.Holder(request.holderId(), request.ttlMillis(), getPrincipal());
+    }
+  }
 
   private static final class RunningCut {
     final long id;
+    final List<String> probedPrincipals;
     final BitSet awaitedShards = new BitSet();
     final Map<Integer, CutMessage.Paused> pausesByShard = new TreeMap<>();
     List<CutCommand.Holder> holders = List.of();
@@ -60,8 +70,9 @@ public final class CutDriver {
     long phaseStartNanos;
     long phaseTimeoutNanos;
 
-    RunningCut(long id) {
+    RunningCut(long id, List<String> probedPrincipals) {
       this.id = id;
+      this.probedPrincipals = probedPrincipals;
     }
   }
 
@@ -87,7 +98,8 @@ public final class CutDriver {
   }
 
   public void openSnapshot(ClientEndpoint client, ClientMessage.OpenSnapshot request) {
-    if (callers.size() >= MAX_CALLER_COUNT) {
+    if (callers.size() >= MAX_CALLER_COUNT
+        && callers.stream().map(Caller::getPrincipal).anyMatch(client.getPrincipal()::equals)) {
       String reason = MAX_CALLER_COUNT + " callers already wait for a snapshot";
       term.context.sendToClient(
           client, new ServerMessage.ReadRefused(term.shard, request.readId(), reason));
@@ -148,13 +160,14 @@ public final class CutDriver {
             .orElse(-1);
     if (unreachableShard >= 0) {
       answerCallers(
-          ClientMessage.OpenSnapshot::failsFast,
+          caller -> caller.request().failsFast(),
           readId -> new ServerMessage.ReadBlocked(SHARD, readId, unreachableShard));
       return;
     }
-    cut = new RunningCut(term.takeAttemptId());
+    List<String> principals = callers.stream().map(Caller::getPrincipal).distinct().toList();
+    cut = new RunningCut(term.takeAttemptId(), principals);
     startPhase(cut, Phase.PROBING, term.timeouts.getFailureNanos());
-    sendToAll(new CutMessage.Probe(cut.id));
+    sendToAll(new CutMessage.Probe(cut.id, principals));
   }
 
   private void startPhase(RunningCut current, Phase phase, long timeoutNanos) {
@@ -235,12 +248,7 @@ public final class CutDriver {
     delayNextCut(current, MIN_INTERVAL_NANOS);
     minPauseTimeoutNanos = MIN_PAUSE_TIMEOUT_NANOS;
     startPhase(current, Phase.CAPTURING, term.timeouts.getElectionNanos());
-    current.holders =
-        callers.stream()
-            .map(Caller::request)
-            .map(request -> new CutCommand.Holder(request.holderId(), request.ttlMillis()))
-            .distinct()
-            .toList();
+    current.holders = callers.stream().map(Caller::createHolder).distinct().toList();
     Map<Integer, List<LinkPosition>> sentCountsByTarget = new HashMap<>();
     current.pausesByShard.forEach(
         (source, paused) -> {
@@ -269,7 +277,7 @@ public final class CutDriver {
         current.holders.stream().map(CutCommand.Holder::id).collect(Collectors.toSet());
     CommitReceipt receipt = term.context.createReceipt(term.getStateIndex());
     if (!answerCallers(
-        request -> holderIds.contains(request.holderId()),
+        caller -> holderIds.contains(caller.request().holderId()),
         readId -> new ServerMessage.SnapshotOpened(SHARD, readId, receipt, current.id))) {
       sendToAll(new CutMessage.Drop(current.id));
     }
@@ -280,7 +288,7 @@ public final class CutDriver {
     if (excess != null) {
       nextStartNanos = term.context.nanoTime() + MIN_INTERVAL_NANOS;
       answerCallers(
-          request -> true, readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
+          caller -> current.probedPrincipals.contains(caller.getPrincipal()), readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
     }
   }
 
@@ -306,11 +314,11 @@ public final class CutDriver {
     nextStartNanos = nowNanos + Math.max(delayNanos, nextStartNanos - nowNanos);
   }
 
-  /** Returns whether the request of any caller satisfies {@code condition}. */
+  /** Returns whether any caller satisfies {@code condition}. */
   private boolean answerCallers(
-      Predicate<ClientMessage.OpenSnapshot> condition, LongFunction<ServerMessage> replyByReadId) {
+      Predicate<Caller> condition, LongFunction<ServerMessage> replyByReadId) {
     List<Caller> answered =
-        callers.stream().filter(caller -> condition.test(caller.request())).toList();
+        callers.stream().filter(condition).toList();
     for (Caller caller : answered) {
       callers.remove(caller);
       term.context.sendToClient(caller.client(), replyByReadId.apply(caller.request().readId()));

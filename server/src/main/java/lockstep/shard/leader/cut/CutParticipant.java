@@ -1,11 +1,12 @@
 package lockstep.shard.leader.cut;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lockstep.memory.MemoryAccount;
 import lockstep.protocol.Limits;
 import lockstep.shard.CutMessage;
@@ -50,6 +51,9 @@ public final class CutParticipant implements CutTable.Listener {
   /** The memory of the cut that was last probed, until its capture. */
   private long reservedBytes;
 
+  private long reservedCutId;
+  private boolean hasWaitedAtLimit;
+
   public CutParticipant(
       Term term,
       CutTable cutTable,
@@ -76,29 +80,45 @@ public final class CutParticipant implements CutTable.Listener {
 
   void handleMessage(CutMessage message) {
     if (message instanceof CutMessage.Probe probe) {
-      sendAnswer(reserveMemory(probe.cutId()));
+      sendAnswer(reserveMemory(probe.cutId(), probe.principals()));
     } else if (message instanceof CutMessage.Pause request) {
       startPause(request);
     } else if (message instanceof CutMessage.Resume resume) {
       endPause(resume);
     } else if (message instanceof CutMessage.Drop drop) {
-      setReservedBytes(0);
-      if (cutTable.findContent(drop.cutId()) != null) {
-        appendCommand(new CutCommand.Drop(drop.cutId()));
-      }
+      handleDrop(drop.cutId());
     }
   }
 
-  private CutMessage.Answer reserveMemory(long cutId) {
+  private void handleDrop(long cutId) {
+    if (cutId == reservedCutId) {
+      setReservedBytes(0);
+    }
+    if (!cutTable.hasCut(cutId)) {
+      return;
+    } else if (term.shard == CutDriver.SHARD) {
+      dropOnAllShards(cutId);
+    } else {
+      dropLocally(cutId);
+    }
+  }
+
+  private CutMessage.Answer reserveMemory(long cutId, List<String> principals) {
     if (!areLinksSettled()) {
       return new CutMessage.Refused(cutId, null);
-    } else if (cutTable.getCuts().size() >= Limits.MAX_CUT_COUNT) {
-      return new CutMessage.Refused(
-          cutId, "snapshots of " + Limits.MAX_CUT_COUNT + " instants are open; close some");
     }
     setReservedBytes(0);
     long viewBytes = objectTable.estimateViewBytes();
-    if (viewBytes > term.memory.getFreeCutBytes()) {
+    if (!evictCutsUntil(
+        () -> cutTable.getCuts().size() < Limits.MAX_CUT_COUNT,
+        () -> new CutUsage(cutTable.getCuts(), cut -> 1).findVictim(principals, 1),
+        "another principal needs one of the " + Limits.MAX_CUT_COUNT + " instants")) {
+      return new CutMessage.Refused(
+          cutId, "snapshots of " + Limits.MAX_CUT_COUNT + " instants are open; close some");
+    } else if (!evictCutsUntil(
+        () -> viewBytes <= term.memory.getFreeCutBytes(),
+        () -> measureMemoryUsage().findVictim(principals, viewBytes),
+        "another principal needs its memory")) {
       return new CutMessage.Refused(
           cutId,
           "the leader of shard %d needs %d KiB more, but snapshots use %d of its %d KiB for them; close other snapshots, or enlarge the heap"
@@ -108,6 +128,7 @@ public final class CutParticipant implements CutTable.Listener {
                   memory.getPool().getUsedBytes() >> 10,
                   computeLimitBytes() >> 10));
     }
+    reservedCutId = cutId;
     setReservedBytes(viewBytes);
     reservationTimer.schedule(2 * term.timeouts.getFailureNanos());
     return new CutMessage.Ready(cutId);
@@ -199,7 +220,7 @@ public final class CutParticipant implements CutTable.Listener {
     deadlinesByHolder = new HashMap<>();
     for (CutTable.Cut cut : List.copyOf(cutTable.getCuts())) {
       if (cutTable.findContent(cut.id()) == null) {
-        appendCommand(new CutCommand.Drop(cut.id()));
+        dropOnAllShards(cut.id());
         continue;
       }
       for (CutCommand.Holder holder : cut.holders()) {
@@ -213,11 +234,31 @@ public final class CutParticipant implements CutTable.Listener {
       }
     }
     setReservedBytes(reservedBytes);
-    if (term.memory.getFreeCutBytes() < 0) {
-      cutTable.getCuts().stream()
-          .max(Comparator.comparingLong(this::estimateHeapBytes))
-          .ifPresent(this::dropForMemory);
+    enforceMemoryLimit();
+  }
+
+  /**
+   * Frees this shard's proportion of the excess of its server. Unless it holds most of the pool, it
+   * first waits for one tick, in which the shard that does, or a drop in flight, may end the excess.
+   */
+  private void enforceMemoryLimit() {
+    long usedBytes = memory.getPool().getUsedBytes();
+    long limitBytes = computeLimitBytes();
+    if (usedBytes <= limitBytes) {
+      hasWaitedAtLimit = false;
+    } else if (!hasWaitedAtLimit && 2 * memory.getBytes() < usedBytes) {
+      hasWaitedAtLimit = true;
+    } else {
+      double allowedBytes = (double) memory.getBytes() * limitBytes / usedBytes;
+      evictCutsUntil(
+          () -> memory.getBytes() <= allowedBytes,
+          () -> measureMemoryUsage().findVictim(),
+          "snapshots exceed their " + (limitBytes >> 10) + " KiB");
     }
+  }
+
+  private CutUsage measureMemoryUsage() {
+    return new CutUsage(cutTable.getCuts(), this::estimateHeapBytes);
   }
 
   private long estimateHeapBytes(CutTable.Cut cut) {
@@ -225,13 +266,42 @@ public final class CutParticipant implements CutTable.Listener {
     return content == null ? 0 : content.estimateHeapBytes();
   }
 
-  private void dropForMemory(CutTable.Cut cut) {
-    LOGGER.warn(
-        "shard {}: dropping a snapshot that holds {} KiB, because snapshots exceed their {} KiB",
-        term.shard,
-        estimateHeapBytes(cut) >> 10,
-        computeLimitBytes() >> 10);
-    appendCommand(new CutCommand.Drop(cut.id()));
+  /** Returns false if {@code victimFinder} returns null before {@code condition} holds. */
+  private boolean evictCutsUntil(
+      BooleanSupplier condition, Supplier<CutTable.@Nullable Cut> victimFinder, String reason) {
+    while (!condition.getAsBoolean()) {
+      CutTable.Cut victim = victimFinder.get();
+      if (victim == null) {
+        return false;
+      }
+      LOGGER.warn(
+          "shard {}: dropping a snapshot that holds {} KiB, because {}",
+          term.shard,
+          estimateHeapBytes(victim) >> 10,
+          reason);
+      dropOnAllShards(victim.id());
+    }
+    return true;
+  }
+
+  /** The other parts of a cut are useless without this one, and would displace further cuts. */
+  private void dropOnAllShards(long cutId) {
+    dropLocally(cutId);
+    LinkMessage message = new LinkMessage.Cut(new CutMessage.Drop(cutId));
+    if (term.shard != CutDriver.SHARD) {
+      term.context.sendToShard(CutDriver.SHARD, message);
+      return;
+    }
+    for (int shard = 0; shard < term.shardMap.shardCount(); shard++) {
+      if (shard != term.shard) {
+        term.context.sendToShard(shard, message);
+      }
+    }
+  }
+
+  private void dropLocally(long cutId) {
+    hasWaitedAtLimit = false;
+    appendCommand(new CutCommand.Drop(cutId));
   }
 
   private long computeLimitBytes() {
