@@ -105,6 +105,7 @@ public final class Simulation {
         throw failure;
       }
       workload.checkHistory();
+      workload.checkSnapshotLosses(cluster.getLeaderActivity().getTerms());
       committedOperationCount +=
           workload.getHistory().stream().filter(HistoryEvent.Committed.class::isInstance).count();
       StatusRound status = checkNothingLeaked(workload);
@@ -180,6 +181,7 @@ public final class Simulation {
                 && status.sumStatistic(ShardStatistics::sessionCount) == 0
                 && status.sumStatistic(ShardStatistics::cutCount) == 0
                 && status.sumStatistic(ShardStatistics::adoptedKeyCount) == 0
-                && status.sumStatistic(Simulation::countUnfinishedWork) == 0);
+                && status.sumStatistic(Simulation::countUnfinishedWork) == 0
+                && cluster.areReplicasStillCurrent(status));
   }
 }

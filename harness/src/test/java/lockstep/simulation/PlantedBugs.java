@@ -430,6 +430,11 @@ final class PlantedBugs {
             "objects.setObject(key, null);",
             ""),
         new PlantedBug(
+            "closing a snapshot drops the cuts of all others",
+            "shard.cut.CutTable",
+            "if (holders.isEmpty()) {",
+            "if (true) {"),
+        new PlantedBug(
             "a write overwrites a record of a cut",
             "shard.object.RecordTable",
             "|| (sharing != null && sharing.isShared(slot))",

@@ -1,7 +1,11 @@
 package lockstep.simulation.cluster;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import lockstep.checker.SnapshotLossChecker;
+import lockstep.shard.CutMessage;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.RequestId;
 
@@ -18,11 +22,21 @@ public final class LeaderActivity {
   /** The dispatches that have ended in a change of coordinator. */
   private final Set<Dispatch> reroutedDispatches = new HashSet<>();
 
-  private int termCount;
+  private final List<SnapshotLossChecker.Term> terms = new ArrayList<>();
+  private final Set<Integer> pausedShards = new HashSet<>();
   private long decisionCount;
 
   public int getTermCount() {
-    return termCount;
+    return terms.size();
+  }
+
+  public List<SnapshotLossChecker.Term> getTerms() {
+    return terms;
+  }
+
+  /** Returns whether any leader of {@code shard} has been asked to pause for a cut. */
+  public boolean hasPaused(int shard) {
+    return pausedShards.contains(shard);
   }
 
   /** Returns whether a participant has told attempt {@code attemptId} that a key has moved. */
@@ -43,13 +57,16 @@ public final class LeaderActivity {
     return decisionCount;
   }
 
-  void recordTerm() {
-    termCount++;
+  void recordTerm(long loadTime, long startTime) {
+    terms.add(new SnapshotLossChecker.Term(loadTime, startTime));
   }
 
-  void recordMessage(LinkMessage message) {
+  void recordMessage(int shard, LinkMessage message) {
     if (message instanceof LinkMessage.Deliver) {
       decisionCount++;
+    } else if (message instanceof LinkMessage.Cut cut
+        && cut.message() instanceof CutMessage.Pause) {
+      pausedShards.add(shard);
     } else if (message instanceof LinkMessage.Moved moved) {
       movedAttemptIds.add(moved.attemptId());
     } else if (message instanceof LinkMessage.Forward forward) {

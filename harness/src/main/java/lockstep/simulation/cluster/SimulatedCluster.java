@@ -371,6 +371,29 @@ public final class SimulatedCluster {
     }
   }
 
+  private List<CheckedStateMachine> getStateMachines(StatusRound status, int shard) {
+    return status.getNodeIds(shard).stream()
+        .map(nodeId -> Objects.requireNonNull(getServer(nodeId).getStateMachine(shard)))
+        .toList();
+  }
+
+  /**
+   * Returns whether the replicas in {@code status} are current at this instant too. A leader may
+   * have started an entry since its node answered.
+   */
+  public boolean areReplicasStillCurrent(StatusRound status) {
+    return IntStream.range(0, profile.shardCount())
+        .mapToObj(shard -> getStateMachines(status, shard))
+        .allMatch(
+            machines ->
+                machines.stream().noneMatch(CheckedStateMachine::hasOpenEntry)
+                    && machines.stream()
+                            .map(machine -> machine.getPosition().index())
+                            .distinct()
+                            .count()
+                        == 1);
+  }
+
   /** As {@link #checkShards}, and checks the order of transactions across the shards. */
   public SequencingChecker compareReplicas(StatusRound status) {
     return SequencingChecker.checkLogs(checkShards(status));
@@ -383,17 +406,10 @@ public final class SimulatedCluster {
   public List<ShardLog> checkShards(StatusRound status) {
     List<ShardLog> logs = new ArrayList<>();
     for (int shard = 0; shard < profile.shardCount(); shard++) {
-      List<LogPosition> positions = new ArrayList<>();
-      for (NodeStatus node : status.nodes()) {
-        for (AdminReply.ReplicaStatus replica : node.replicas()) {
-          if (replica.shard() == shard) {
-            CheckedStateMachine stateMachine =
-                Objects.requireNonNull(getServer(node.nodeId()).getStateMachine(shard));
-            stateMachine.checkState("at the end");
-            positions.add(stateMachine.getPosition());
-          }
-        }
-      }
+      List<CheckedStateMachine> machines = getStateMachines(status, shard);
+      machines.forEach(machine -> machine.checkState("at the end"));
+      List<LogPosition> positions =
+          machines.stream().map(CheckedStateMachine::getPosition).toList();
       if (positions.stream().distinct().count() != 1) {
         throw new ViolationException(
             "log agreement", "the replicas of shard " + shard + " ended at " + positions);

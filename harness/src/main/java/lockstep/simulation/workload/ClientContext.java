@@ -87,13 +87,13 @@ final class ClientContext {
 
   /** Checks that a request with {@code timeout}, which was not cancelled, may end in failure. */
   void checkFailure(RequestFailure failure, long timeout) {
-    if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED) {
+    if (failure.kind() == RequestFailure.Kind.LIMIT_EXCEEDED
+        || failure.kind() == RequestFailure.Kind.SNAPSHOT_LOST) {
       throw new ViolationException("client", "unexpected " + failure);
     }
     if (timeout == ClientCore.NO_TIMEOUT
         && !isClosing
         && failure.kind() != RequestFailure.Kind.SHARD_UNREACHABLE
-        && failure.kind() != RequestFailure.Kind.SNAPSHOT_LOST
         && !(failure.kind() == RequestFailure.Kind.OUTCOME_UNKNOWN
             && history.allowsUnknownOutcomes)) {
       scheduler.trace("client", clientId, failure);

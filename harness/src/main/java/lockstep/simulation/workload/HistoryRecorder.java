@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lockstep.checker.Effect;
 import lockstep.checker.HistoryEvent;
+import lockstep.checker.SnapshotLossChecker;
 import lockstep.simulation.environment.Scheduler;
 
 /** Collects the history of a simulation, and issues its ids. */
@@ -11,6 +12,7 @@ final class HistoryRecorder {
   private static final long IDS_PER_GENERATION = 10_000_000;
 
   final List<HistoryEvent> events = new ArrayList<>();
+  final List<SnapshotLossChecker.Loss> snapshotLosses = new ArrayList<>();
   private final Scheduler scheduler;
   private long lastId;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lockstep.client.core.PageHandler;
 import lockstep.client.core.PageRequest;
 import lockstep.client.session.RequestFailure;
@@ -16,14 +17,20 @@ import lockstep.protocol.ScanPage;
 final class SimulatedScan implements PageHandler {
   private final ClientContext context;
   private final Consumer<List<ScanPage.Entry>> onComplete;
+  private final Predicate<RequestFailure> failureFilter;
   private final long id;
   private final long timeout;
   private final List<ScanPage.Entry> entries = new ArrayList<>();
   private PageRequest request;
 
   private SimulatedScan(
-      ClientContext context, String prefix, long cutId, Consumer<List<ScanPage.Entry>> onComplete) {
+      ClientContext context,
+      String prefix,
+      long cutId,
+      Consumer<List<ScanPage.Entry>> onComplete,
+      Predicate<RequestFailure> failureFilter) {
     this.context = context;
+    this.failureFilter = failureFilter;
     this.onComplete = onComplete;
     id = context.history.takeId();
     timeout = context.drawTimeout();
@@ -33,13 +40,18 @@ final class SimulatedScan implements PageHandler {
   /** Does nothing before the client's first connection. */
   static void start(
       ClientContext context, String prefix, Consumer<List<ScanPage.Entry>> onComplete) {
-    start(context, prefix, ClientMessage.Query.NO_CUT, onComplete);
+    start(context, prefix, ClientMessage.Query.NO_CUT, onComplete, failure -> false);
   }
 
+  /** {@code failureFilter} returns true for a failure that the caller has handled. */
   static void start(
-      ClientContext context, String prefix, long cutId, Consumer<List<ScanPage.Entry>> onComplete) {
+      ClientContext context,
+      String prefix,
+      long cutId,
+      Consumer<List<ScanPage.Entry>> onComplete,
+      Predicate<RequestFailure> failureFilter) {
     if (context.core.getShardCount() > 0) {
-      SimulatedScan scan = new SimulatedScan(context, prefix, cutId, onComplete);
+      SimulatedScan scan = new SimulatedScan(context, prefix, cutId, onComplete, failureFilter);
       scan.readPage(scan.request);
     }
   }
@@ -69,7 +81,8 @@ final class SimulatedScan implements PageHandler {
   public void handleFailure(RequestFailure failure) {
     context.finishOperation(id);
     // A scan of all names overlaps the prefix that AccessWorkload protects.
-    if (failure.kind() != RequestFailure.Kind.FORBIDDEN || request.prefix().length > 0) {
+    if (!failureFilter.test(failure)
+        && (failure.kind() != RequestFailure.Kind.FORBIDDEN || request.prefix().length > 0)) {
       context.checkFailure(failure, timeout);
     }
   }

@@ -6,10 +6,10 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.HistoryEvent.Access;
 import lockstep.checker.HistoryEvent.Version;
+import lockstep.checker.SnapshotLossChecker;
 import lockstep.checker.ViolationException;
 import lockstep.client.core.CutHandler;
 import lockstep.client.core.ReadHandler;
@@ -37,6 +37,8 @@ final class SimulatedSnapshot implements CutHandler {
 
   private final long timeout;
   private final long startTime;
+  private final long requestTime;
+  private final long ttlMillis;
   private long openTime;
   private long cutId;
 
@@ -45,6 +47,8 @@ final class SimulatedSnapshot implements CutHandler {
     id = context.history.takeId();
     timeout = context.drawTimeout();
     startTime = context.scheduler.takeTimestamp();
+    requestTime = context.scheduler.getTime();
+    ttlMillis = context.scheduler.drawLogUniform(MAX_TTL / 10, MAX_TTL) / MILLISECOND;
   }
 
   /** Starts snapshots at random intervals, until the client is finishing. */
@@ -61,10 +65,8 @@ final class SimulatedSnapshot implements CutHandler {
 
   static void start(ClientContext context) {
     SimulatedSnapshot snapshot = new SimulatedSnapshot(context);
-    long ttl = context.scheduler.drawLogUniform(MAX_TTL / 10, MAX_TTL);
     context.pendingOperations.put(snapshot.id, "a snapshot");
-    context.core.openSnapshot(
-        snapshot.id, TimeUnit.NANOSECONDS.toMillis(ttl), snapshot.timeout, snapshot);
+    context.core.openSnapshot(snapshot.id, snapshot.ttlMillis, snapshot.timeout, snapshot);
   }
 
   @Override
@@ -87,8 +89,19 @@ final class SimulatedSnapshot implements CutHandler {
         context.scheduler.drawLogUniform(MILLISECOND, SECOND / 2),
         () -> {
           context.finishOperation(id);
-          SimulatedScan.start(context, "", cutId, this::checkEntries);
+          SimulatedScan.start(context, "", cutId, this::checkEntries, this::tryRecordLoss);
         });
+  }
+
+  /** Returns whether {@code failure} is the loss of this snapshot. */
+  private boolean tryRecordLoss(RequestFailure failure) {
+    if (failure.kind() != RequestFailure.Kind.SNAPSHOT_LOST) {
+      return false;
+    }
+    context.history.snapshotLosses.add(
+        new SnapshotLossChecker.Loss(
+            cutId, requestTime, ttlMillis * MILLISECOND, context.scheduler.getTime()));
+    return true;
   }
 
   private void checkEntries(List<ScanPage.Entry> entries) {
@@ -149,7 +162,9 @@ final class SimulatedSnapshot implements CutHandler {
           @Override
           public void handleFailure(RequestFailure failure) {
             context.finishOperation(id);
-            context.checkFailure(failure, timeout);
+            if (!tryRecordLoss(failure)) {
+              context.checkFailure(failure, timeout);
+            }
           }
         });
   }

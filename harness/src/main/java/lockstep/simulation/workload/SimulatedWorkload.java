@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
+import lockstep.checker.SnapshotLossChecker;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.object.WatchTable;
 import lockstep.simulation.environment.Scheduler;
@@ -65,6 +66,10 @@ public final class SimulatedWorkload {
     if (!history.allowsLostWrites) {
       HistoryChecker.checkHistory(history.events, this::allowsWatchSkip);
     }
+  }
+
+  public void checkSnapshotLosses(List<SnapshotLossChecker.Term> terms) {
+    SnapshotLossChecker.checkLosses(history.snapshotLosses, terms, history.events);
   }
 
   /** Checks the history for the last time. The clients go on, and must still make progress. */

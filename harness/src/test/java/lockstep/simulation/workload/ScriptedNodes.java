@@ -16,6 +16,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.client.core.ClientCore;
+import lockstep.client.core.CutHandler;
 import lockstep.client.core.ReadHandler;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.session.RequestFailure;
@@ -198,6 +199,27 @@ final class ScriptedNodes {
             }
           });
       return count;
+    }
+
+    /** Returns the id of the snapshot's cut. */
+    CompletableFuture<Long> openSnapshot() {
+      CompletableFuture<Long> result = new CompletableFuture<>();
+      core.openSnapshot(
+          ++lastOperationId,
+          /* ttlMillis= */ 60_000,
+          ClientCore.NO_TIMEOUT,
+          new CutHandler() {
+            @Override
+            public void handleCut(long cutId) {
+              result.complete(cutId);
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              result.completeExceptionally(new AssertionError(failure));
+            }
+          });
+      return result;
     }
 
     CompletableFuture<Long> readCount(int shard) {

@@ -34,6 +34,7 @@ public final class CutDriver {
 
   /** Beyond this, only a principal that has no waiting caller may add one. */
   private static final int MAX_CALLER_COUNT = 4096;
+
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The next cut waits this many times the duration of a pause, which bounds their share. */
@@ -288,7 +289,8 @@ public final class CutDriver {
     if (excess != null) {
       nextStartNanos = term.context.nanoTime() + MIN_INTERVAL_NANOS;
       answerCallers(
-          caller -> current.probedPrincipals.contains(caller.getPrincipal()), readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
+          caller -> current.probedPrincipals.contains(caller.getPrincipal()),
+          readId -> new ServerMessage.ReadRefused(SHARD, readId, excess));
     }
   }
 
@@ -317,8 +319,7 @@ public final class CutDriver {
   /** Returns whether any caller satisfies {@code condition}. */
   private boolean answerCallers(
       Predicate<Caller> condition, LongFunction<ServerMessage> replyByReadId) {
-    List<Caller> answered =
-        callers.stream().filter(condition).toList();
+    List<Caller> answered = callers.stream().filter(condition).toList();
     for (Caller caller : answered) {
       callers.remove(caller);
       term.context.sendToClient(caller.client(), replyByReadId.apply(caller.request().readId()));

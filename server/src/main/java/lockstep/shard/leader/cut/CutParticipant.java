@@ -239,7 +239,8 @@ public final class CutParticipant implements CutTable.Listener {
 
   /**
    * Frees this shard's proportion of the excess of its server. Unless it holds most of the pool, it
-   * first waits for one tick, in which the shard that does, or a drop in flight, may end the excess.
+   * first waits for one tick, in which the shard that does, or a drop in flight, may end the
+   * excess.
    */
   private void enforceMemoryLimit() {
     long usedBytes = memory.getPool().getUsedBytes();
