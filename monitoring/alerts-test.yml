@@ -23,6 +23,10 @@ tests:
       - {series: 'lockstep_channel_backlog_values{job="lockstep"}', values: 500+0x60}
       - {series: 'lockstep_monitored_channel_oldest_age_seconds{job="lockstep",channel="tasks",kind="channel",state="held"}', values: 20+0x60}
       - {series: 'lockstep_certificate_expiry_timestamp_seconds{job="lockstep"}', values: 9000000+0x60}
+      - {series: 'lockstep_quota_used_bytes{job="lockstep",instance="a",prefix="billing/"}', values: 47+0x60}
+      - {series: 'lockstep_quota_used_bytes{job="lockstep",instance="b",prefix="billing/"}', values: 40+0x60}
+      - {series: 'lockstep_quota_limit_bytes{job="lockstep",instance="a",prefix="billing/"}', values: 100+0x60}
+      - {series: 'lockstep_quota_limit_bytes{job="lockstep",instance="b",prefix="billing/"}', values: 100+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
@@ -50,6 +54,10 @@ tests:
       - {series: 'lockstep_certificate_expiry_timestamp_seconds{job="lockstep"}', values: 900000+0x60}
       - {series: 'lockstep_topic_unacknowledged_bytes{job="lockstep"}', values: 600+0x60}
       - {series: 'lockstep_topic_budget_bytes{job="lockstep"}', values: 1000+0x60}
+      - {series: 'lockstep_quota_used_bytes{job="lockstep",instance="a",prefix="billing/"}', values: 47+0x60}
+      - {series: 'lockstep_quota_used_bytes{job="lockstep",instance="b",prefix="billing/"}', values: 47+0x60}
+      - {series: 'lockstep_quota_limit_bytes{job="lockstep",instance="a",prefix="billing/"}', values: 100+0x60}
+      - {series: 'lockstep_quota_limit_bytes{job="lockstep",instance="b",prefix="billing/"}', values: 100+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 50m
@@ -64,6 +72,7 @@ tests:
           - {labels: '{alertname="LockstepRefusingWrites"}', value: 1}
           - {labels: '{alertname="LockstepDiskFilling"}', value: 1}
           - {labels: '{alertname="LockstepTopicBudgetFilling"}', value: 1}
+          - {labels: '{alertname="LockstepQuotaFilling"}', value: 1}
           - {labels: '{alertname="LockstepHeapFilling"}', value: 1}
           - {labels: '{alertname="LockstepSlowDisk"}', value: 1}
           - {labels: '{alertname="LockstepFrequentElections"}', value: 1}

@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "A subscription lags, and {{ $labels.instance }} will refuse puts on topics."
           runbook: docs/topics.md#the-disk-budget
+      - alert: LockstepQuotaFilling
+        expr: sum by (job, prefix) (lockstep_quota_used_bytes) / max by (job, prefix) (lockstep_quota_limit_bytes) > 0.9
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The prefix '{{ $labels.prefix }}' uses over 90% of its quota."
+          runbook: docs/permissions.md#quotas
       - alert: LockstepHeapFilling
         expr: lockstep_state_heap_bytes / lockstep_state_heap_limit_bytes > 0.8
         for: 5m

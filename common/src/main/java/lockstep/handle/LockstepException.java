@@ -40,8 +40,11 @@ public class LockstepException extends ExceptionInfo {
     return new LockstepException(ErrorType.valueOf(kind.name()), message);
   }
 
-  /** As {@link #fromFailure(FailureKind, String)}, also for a denial. */
+  /** As {@link #fromFailure(FailureKind, String)}, also for a denial or a shortage. */
   public static LockstepException fromFailure(Result.Failed failure) {
+    if (failure.isShortage()) {
+      return new ShortageException(failure.message());
+    }
     return failure.kind() == FailureKind.FORBIDDEN
         ? new ForbiddenException(failure.message(), failure)
         : fromFailure(failure.kind(), failure.message());

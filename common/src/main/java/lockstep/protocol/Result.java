@@ -71,6 +71,16 @@ public sealed interface Result {
       this(kind, message, null);
     }
 
+    /** Refuses growth for which a quota, a disk or a heap has no room at present. */
+    public static Failed createShortage(String message) {
+      return new Failed(FailureKind.LIMIT_EXCEEDED, message, new byte[0]);
+    }
+
+    /** Tells {@link #createShortage} from a limit that the request itself exceeds. */
+    public boolean isShortage() {
+      return kind == FailureKind.LIMIT_EXCEEDED && exception != null;
+    }
+
     /** A refusal with an {@code exception} is the request for a class. */
     @Override
     public boolean allowsResubmission() {

@@ -21,10 +21,12 @@ public final class AccessChecker {
     }
   }
 
+  private final String checkName;
   private final List<Period> periods = new ArrayList<>();
 
   /** {@code initialMask} has a bit for each permission. */
-  public AccessChecker(int initialMask) {
+  public AccessChecker(String checkName, int initialMask) {
+    this.checkName = checkName;
     startChange(initialMask, Long.MIN_VALUE);
   }
 
@@ -42,14 +44,16 @@ public final class AccessChecker {
   /** {@code access}, which needs all of {@code neededMask}, succeeded between the two times. */
   public void checkPermitted(Object access, int neededMask, long startTime, long endTime) {
     if (!hasPeriod(mask -> (mask & neededMask) == neededMask, startTime, endTime)) {
-      throw new ViolationException("permissions", access + " succeeded without a grant");
+      throw new ViolationException(
+          checkName, access + " succeeded, although the policy forbids it");
     }
   }
 
   /** {@code access}, which needs all of {@code neededMask}, was denied between the two times. */
   public void checkDenied(Object access, int neededMask, long startTime, long endTime) {
     if (!hasPeriod(mask -> (mask & neededMask) != neededMask, startTime, endTime)) {
-      throw new ViolationException("permissions", access + " was denied despite its grant");
+      throw new ViolationException(
+          checkName, access + " was refused, although the policy allows it");
     }
   }
 

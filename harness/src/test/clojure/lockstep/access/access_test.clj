@@ -352,3 +352,25 @@
     (dotimes [_ event-count]
       (lsa/ack! subscription (take-value subscription)))
     (wait-until-accepted #(put-event 0))))
+
+(deftest a-task-that-a-quota-refuses-is-delayed-and-uses-no-attempt
+  (let [prefix (create-prefix)
+        tasks (doto (lsa/chan *owner* (str prefix "tasks") 10) (a/>!! {:id 1}))
+        dead (lsa/chan *owner* (str (gensym "dead")) 10)
+        result (ls/ref *owner* (str prefix "result") nil)
+        run-count (atom 0)
+        errors (atom [])
+        dead-count #(:buffered (lsa/get-stats dead))]
+    (set-quota prefix 0)
+    (with-open [^Closeable _ (lsa/consume tasks
+                                          (fn [task]
+                                            (swap! run-count inc)
+                                            (ls/dosync (lsa/ack! tasks task) (ref-set result kibibyte)))
+                                          {:max-attempts 1
+                                           :dead-letter dead
+                                           :on-error #(swap! errors conj (:type (ex-data %)))})]
+      (wait-until #(or (<= 3 @run-count) (pos? (dead-count))))
+      (set-quota prefix nil)
+      (wait-until #(or @result (pos? (dead-count)))))
+    (is (= [kibibyte 0] [@result (dead-count)]))
+    (is (= #{:lockstep/limit-exceeded} (set @errors)))))

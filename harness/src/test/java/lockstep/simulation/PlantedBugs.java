@@ -43,6 +43,11 @@ final class PlantedBugs {
             "return (grantedMask & mask) != 0 ? null : createDenial(principal, name, mask);",
             "return null;"),
         new PlantedBug(
+            "a full quota admits a put",
+            "shard.leader.access.QuotaGuard",
+            "addGrowth(name, valueBytes);",
+            ""),
+        new PlantedBug(
             "a transaction does not check the names that it reads",
             "shard.leader.transaction.coordinator.TransactionAccess",
             "if ((grantedMask & mask) != 0) {",

@@ -8,6 +8,7 @@ import lockstep.memory.ResourcePressure;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.inspection.MonitoredChannel;
+import lockstep.shard.inspection.QuotaUsage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaDiskBytes space that the placement of replicas may still use
  * @param stateHeapBytes estimated heap of its replicas
  * @param stuckKeys on the shards that it leads, at most {@link #MAX_STUCK_KEYS_PER_SHARD} of each
- * @param monitoredChannels on the shards that it leads
+ * @param monitoredChannels on the shards that it leads, like {@code quotas}
  */
 public record NodeHealth(
     boolean isDegraded,
@@ -51,7 +52,8 @@ public record NodeHealth(
     List<ObjectName> stuckKeys,
     ActivityCounters.Totals activity,
     TopicHealth topics,
-    List<MonitoredChannel> monitoredChannels) {
+    List<MonitoredChannel> monitoredChannels,
+    List<QuotaUsage> quotas) {
   public static final int MAX_STUCK_KEYS_PER_SHARD = 100;
 
   /** Counts the voters that can acknowledge a write of {@code leader}, a replica of this node. */

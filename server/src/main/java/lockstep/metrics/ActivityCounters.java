@@ -11,6 +11,7 @@ public final class ActivityCounters {
    * The counts since the node started.
    *
    * @param refusalCount requests, reads and sessions that were refused because of a limit
+   * @param denialCount requests, reads and watches that lacked a permission
    * @param termCount terms that were started as leader
    * @param electionCount those of these terms that no leader handed over
    */
@@ -20,10 +21,12 @@ public final class ActivityCounters {
       long deliveryCount,
       long redeliveryCount,
       long refusalCount,
+      long denialCount,
       long termCount,
       long electionCount,
       LatencyHistogram.Counts commitLatencies) {
-    public static final Totals ZERO = new Totals(0, 0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
+    public static final Totals ZERO =
+        new Totals(0, 0, 0, 0, 0, 0, 0, 0, LatencyHistogram.Counts.ZERO);
 
     public Totals add(Totals other) {
       return new Totals(
@@ -32,6 +35,7 @@ public final class ActivityCounters {
           deliveryCount + other.deliveryCount,
           redeliveryCount + other.redeliveryCount,
           refusalCount + other.refusalCount,
+          denialCount + other.denialCount,
           termCount + other.termCount,
           electionCount + other.electionCount,
           commitLatencies.add(other.commitLatencies));
@@ -44,6 +48,7 @@ public final class ActivityCounters {
   private long deliveryCount;
   private long redeliveryCount;
   private long refusalCount;
+  private long denialCount;
   private long termCount;
   private long electionCount;
 
@@ -61,9 +66,9 @@ public final class ActivityCounters {
       requestCount++;
       if (reply.result() instanceof Result.Taken taken) {
         countDelivery(taken.delivery());
-      } else if (reply.result() instanceof Result.Failed failed
-          && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
-        refusalCount++;
+      } else if (reply.result() instanceof Result.Failed failed) {
+        refusalCount += failed.kind() == FailureKind.LIMIT_EXCEEDED ? 1 : 0;
+        denialCount += failed.kind() == FailureKind.FORBIDDEN ? 1 : 0;
       }
     } else if (message instanceof ServerMessage.ReadReply
         || message instanceof ServerMessage.ScanReply) {
@@ -73,6 +78,9 @@ public final class ActivityCounters {
     } else if (message instanceof ServerMessage.ReadRefused
         || message instanceof ServerMessage.AttachRefused) {
       refusalCount++;
+    } else if (message instanceof ServerMessage.ReadDenied
+        || message instanceof ServerMessage.WatchDenied) {
+      denialCount++;
     }
   }
 
@@ -88,6 +96,7 @@ public final class ActivityCounters {
         deliveryCount,
         redeliveryCount,
         refusalCount,
+        denialCount,
         termCount,
         electionCount,
         commitLatencies.getCounts());

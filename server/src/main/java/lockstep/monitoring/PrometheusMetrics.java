@@ -35,12 +35,13 @@ import lockstep.metrics.ActivityCounters;
 import lockstep.metrics.LatencyHistogram;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.inspection.MonitoredChannel;
+import lockstep.shard.inspection.QuotaUsage;
 import lockstep.shard.inspection.TopicSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One scrape of a node. Labels name no object but topics, their subscriptions and monitored
- * channels.
+ * One scrape of a node. Labels name no object but topics, their subscriptions, monitored channels
+ * and the prefixes of quotas.
  */
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
@@ -84,6 +85,7 @@ final class PrometheusMetrics {
       scrape.addResources(view);
       scrape.addTopics(view.health().topics());
       scrape.addMonitoredChannels(view.health().monitoredChannels());
+      scrape.addQuotas(view.health().quotas());
       scrape.addActivity(view);
     }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -288,6 +290,22 @@ final class PrometheusMetrics {
     metrics.addAll(List.of(values.build(), ages.build(), takers.build()));
   }
 
+  private void addQuotas(List<QuotaUsage> quotas) {
+    GaugeSnapshot.Builder usages =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "quota_used_bytes")
+            .help("What the shards led here store under the prefix of a quota.");
+    GaugeSnapshot.Builder limits =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "quota_limit_bytes")
+            .help("The quota of a prefix, for the whole cluster.");
+    for (QuotaUsage quota : quotas) {
+      usages.dataPoint(createPoint("prefix", quota.prefix(), quota.usedBytes()));
+      limits.dataPoint(createPoint("prefix", quota.prefix(), quota.maxBytes()));
+    }
+    metrics.addAll(List.of(usages.build(), limits.build()));
+  }
+
   private void addResources(NodeView view) {
     NodeHealth health = view.health();
     ResourcePressure pressure = health.findResourcePressure(view.status().nodeId());
@@ -319,6 +337,10 @@ final class PrometheusMetrics {
         "refusals",
         "Requests, reads and sessions refused because of a limit.",
         totals.refusalCount());
+    addCounter(
+        "denials",
+        "Requests, reads and watches denied for lack of a permission.",
+        totals.denialCount());
     addCounter("leader_terms", "Times that this node became a shard's leader.", totals.termCount());
     addHistogram(
         "commit_duration_seconds",

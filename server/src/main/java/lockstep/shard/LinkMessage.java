@@ -242,6 +242,18 @@ public sealed interface LinkMessage {
   @Tag(231)
   record PolicyLogged(long revision) implements Access {}
 
+  /** Asks for {@link RecoveredPolicy}, after the sender's forced recovery of {@code epoch}. */
+  @Tag(233)
+  record RecoverPolicy(int epoch) implements Access {}
+
+  /**
+   * Answers the {@link RecoverPolicy} of {@code epoch}.
+   *
+   * @param isConfirmed false if the sender was forced too, so that {@code policy} may lack changes
+   */
+  @Tag(234)
+  record RecoveredPolicy(int epoch, AccessPolicy policy, boolean isConfirmed) implements Access {}
+
   /**
    * What is stored under each quota of {@code revision}: on the sender or, if that is shard 0, on
    * all shards but the receiver. It is a hint.

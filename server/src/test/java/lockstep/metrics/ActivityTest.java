@@ -23,4 +23,17 @@ class ActivityTest {
     assertThat(totals.requestCount()).isEqualTo(2);
     assertThat(totals.refusalCount()).isEqualTo(1);
   }
+
+  @Test
+  void countsDenialsOfRequestsAndReads() {
+    ActivityCounters activity = new ActivityCounters();
+    Result.Failed denial = new Result.Failed(FailureKind.FORBIDDEN, "no grant");
+    activity.countOutput(new ServerMessage.Reply(0, 1, 1, CommitReceipt.NONE, denial));
+    activity.countOutput(new ServerMessage.ReadDenied(0, 1, denial));
+
+    ActivityCounters.Totals totals = ActivityCounters.Totals.ZERO.add(activity.getTotals());
+
+    assertThat(totals.denialCount()).isEqualTo(2);
+    assertThat(totals.refusalCount()).isZero();
+  }
 }

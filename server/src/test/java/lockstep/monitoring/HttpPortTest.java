@@ -21,6 +21,7 @@ import javax.net.ssl.SSLContext;
 import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.AdminRequest;
+import lockstep.admin.client.AccessAdmin;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.NodeAdmin;
@@ -90,6 +91,7 @@ class HttpPortTest {
                         .enableHttp()
                         .setProperty("monitored-channels", "listed"));
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      new AccessAdmin(cluster.getAdmin()).changePolicy(policy -> policy.withQuota("", 1L << 30));
       client.getChannels().openChannel("listed", null);
       client.atom("secret-name").create(1L);
       client.atom("secret-name").getValue();
@@ -131,6 +133,25 @@ class HttpPortTest {
               .filter(line -> line.contains("lockstep_"))
               .collect(Collectors.joining("\n", "", "\n"));
       Programs.runProgram(directory, ownMetrics, List.of("promtool", "check", "metrics"));
+    }
+  }
+
+  @Test
+  void exportsTheUsageOfEachQuota() throws Exception {
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1).enableHttp());
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      new AccessAdmin(cluster.getAdmin())
+          .changePolicy(policy -> policy.withQuota("team/", 20_000L));
+      for (int index = 0; index < 8; index++) {
+        client
+            .getChannels()
+            .openChannel("team/" + index, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1));
+      }
+      Address address = cluster.findHttpAddress(0);
+
+      awaitText(address, "/metrics", "lockstep_quota_used_bytes{prefix=\"team/\"} 8192.0");
+      assertThat(fetch(address, "/metrics"))
+          .contains("lockstep_quota_limit_bytes{prefix=\"team/\"} 20000.0");
     }
   }
 

@@ -5,8 +5,10 @@ import static lockstep.shard.access.Permission.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
@@ -19,6 +21,8 @@ import lockstep.shard.inspection.ShardReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The interleavings of permissions and quotas. The harness tests each operation of the API. */
 class AccessTest {
@@ -306,5 +310,92 @@ class AccessTest {
     fixture.settle();
 
     assertThat(worker.getReturned(sequence)).hasSize(4000);
+  }
+
+  /** Forces {@code shards} back to their states before the guest's revocation. */
+  private void loseRevocation(int... shards) {
+    List<StateMachine> survivors =
+        fixture.shards.stream().map(TestShard::copyCommittedState).toList();
+    revokeGuest();
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Access);
+    for (int shard : shards) {
+      fixture.shards.get(shard).forceState(survivors.get(shard), 1);
+      fixture.failOver(shard);
+    }
+    fixture.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "0, 0", "0, 1"})
+  void forcedShardServesNoPrincipalWithItsOlderPolicy(int firstShard, int lastShard) {
+    ObjectName name = fixture.createName(PREFIX + "other", lastShard);
+    loseRevocation(IntStream.rangeClosed(firstShard, lastShard).toArray());
+    // The restriction outlasts the first leader.
+    fixture.failOver(lastShard);
+    TestClient revoked = fixture.connect(lastShard, "guest");
+    TestClient permitted = fixture.connect(lastShard, "owner");
+    long deniedRead = revoked.read(name);
+    long permittedRead = permitted.read(name);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(revoked.messages).singleElement().isInstanceOf(ServerMessage.AttachRefused.class);
+
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(revoked.findMessages(ServerMessage.ReadDenied.class))
+        .extracting(ServerMessage.ReadDenied::readId)
+        .containsExactly(deniedRead);
+    assertThat(permitted.readValues).containsKey(permittedRead);
+    assertThat(fixture.connect(lastShard, "guest").call(new Operation.Watch(name)))
+        .isInstanceOfSatisfying(
+            Result.Failed.class,
+            failed -> assertThat(failed.kind()).isEqualTo(FailureKind.FORBIDDEN));
+  }
+
+  @Test
+  void forcedShardCoordinatesNoTransactionWithItsOlderPolicy() {
+    loseRevocation(1);
+    TestClient remoteGuest = fixture.connect(0, "guest");
+
+    long sequence = remoteGuest.append("g", secret, fixture.createName("second", 1));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(remoteGuest.getFailure(sequence)).isEqualTo(FailureKind.FORBIDDEN);
+    TestClient reader = fixture.connect(1, "owner");
+    long readId = reader.read(secret);
+    fixture.settle();
+    assertThat(reader.readValues).containsEntry(readId, "a");
+  }
+
+  @Test
+  void forcedShardZeroNeedsOneShardThatWasNotForced() {
+    fixture.shards.get(2).isDown = true;
+    loseRevocation(0);
+    fixture.releaseMessages();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    Operation creation =
+        new Operation.CreateChannel(
+            fixture.createName(PREFIX + "other", 0),
+            new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1));
+    assertThat(fixture.connect(0, "owner").call(creation)).isInstanceOf(Result.ChannelOpened.class);
+  }
+
+  @Test
+  void parkedPutsCountTowardAQuota() {
+    changePolicy(policy -> policy.withQuota(PREFIX, 10_000L));
+    List<Long> sequences = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      fixture.advanceTime(Duration.ofMillis(200));
+      sequences.add(owner.put(channel, "x".repeat(1000)));
+    }
+    fixture.settle();
+
+    assertThat(sequences.subList(1, 7)).noneMatch(owner.results::containsKey);
+    assertThat(sequences.subList(9, 20))
+        .allMatch(owner.results::containsKey)
+        .allMatch(sequence -> owner.getFailure(sequence) == FailureKind.LIMIT_EXCEEDED);
   }
 }

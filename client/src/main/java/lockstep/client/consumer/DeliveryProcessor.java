@@ -32,7 +32,9 @@ final class DeliveryProcessor<T> {
     SETTLED,
     ACKNOWLEDGE,
     RETRY,
-    /** Like {@link #RETRY}, but the value is not at fault: a shard is unreachable. */
+    /**
+     * Like {@link #RETRY}, but the value is not at fault: a shard is unreachable or has no room.
+     */
     POSTPONE
   }
 

@@ -2,12 +2,14 @@ package lockstep.client.consumer;
 
 import java.time.Duration;
 import lockstep.client.runtime.ShardUnreachableException;
+import lockstep.handle.ShortageException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The delay of the values that a consumer gives back because a shard is unreachable. It is half of
- * the outage so far, so that the rate of retries stays level while such values accumulate. A
- * channel's leader that sees an outage itself waits for its end instead. Thread-safe.
+ * The delay of the values that a consumer gives back because of an outage: a shard is unreachable,
+ * or has no room for a write. It is half of the outage so far, so that the rate of retries stays
+ * level while such values accumulate. A channel's leader that sees an outage itself waits for its
+ * end instead. Thread-safe.
  */
 public final class OutageBackoff {
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(500).toNanos();
@@ -27,7 +29,7 @@ public final class OutageBackoff {
 
   static boolean isCausedByOutage(@Nullable Throwable error) {
     for (int depth = 0; error != null && depth < MAX_CAUSE_DEPTH; depth++) {
-      if (error instanceof ShardUnreachableException) {
+      if (error instanceof ShardUnreachableException || error instanceof ShortageException) {
         return true;
       }
       error = error.getCause();

@@ -31,6 +31,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's uses of the names of an {@link AccessWorkload}. Each outcome is checked at once. */
 final class AccessActions {
+  /** Whether an operation adds data under the prefix. */
+  private enum Growth {
+    NEVER,
+    /** A write may add nothing, and its coordinator may not know the usage of the channel yet. */
+    POSSIBLE,
+    CERTAIN
+  }
+
   private static final long TIMEOUT = 2 * SECOND;
   private static final int MAX_PENDING_COUNT = 8;
 
@@ -129,13 +137,15 @@ final class AccessActions {
     submit(
         new Operation.Transact(
             new Call(null, Program.CODEC.encode(program)), prediction, List.of(), List.of()),
-        new Use(program, neededMask));
+        new Use(program, neededMask),
+        workload.protectedKeys.contains(key) ? Growth.POSSIBLE : Growth.NEVER);
   }
 
   private void putValue() {
     submit(
         new Operation.Put(workload.channel, ProgramRun.LONG_CODEC.encode(startWrite())),
-        new Use("a put", PUT.mask));
+        new Use("a put", PUT.mask),
+        Growth.CERTAIN);
   }
 
   private long startWrite() {
@@ -144,7 +154,7 @@ final class AccessActions {
     return id;
   }
 
-  private void submit(Operation operation, Use use) {
+  private void submit(Operation operation, Use use, Growth growth) {
     pendingCount++;
     context.core.submit(
         operation,
@@ -158,9 +168,10 @@ final class AccessActions {
               use.checkDenied();
             } else if (result instanceof Result.Returned || result instanceof Result.Done) {
               use.checkPermitted(use.startTime);
+              use.checkAdmitted(growth);
             } else if (result instanceof Result.Failed failed
                 && failed.kind() == FailureKind.LIMIT_EXCEEDED) {
-              throw new ViolationException("quotas", use.description + " ended in " + failed);
+              use.checkRefused(growth, failed);
             }
           }
 
@@ -186,7 +197,8 @@ final class AccessActions {
                 take = null;
                 long id = ProgramRun.LONG_CODEC.decode(delivery.value());
                 use.checkPermitted(findStartTime(id, use));
-                submit(new Operation.Ack(delivery.id()), new Use("an ack", TAKE.mask));
+                submit(
+                    new Operation.Ack(delivery.id()), new Use("an ack", TAKE.mask), Growth.NEVER);
               }
 
               @Override
@@ -270,6 +282,22 @@ final class AccessActions {
     void checkDenied() {
       if (!context.history.allowsLostWrites) {
         workload.checker.checkDenied(description, neededMask, startTime, scheduler.takeTimestamp());
+      }
+    }
+
+    void checkAdmitted(Growth growth) {
+      if (growth == Growth.CERTAIN && !context.history.allowsLostWrites) {
+        workload.quotaChecker.checkPermitted(
+            description, AccessWorkload.GROWTH_MASK, startTime, scheduler.takeTimestamp());
+      }
+    }
+
+    void checkRefused(Growth growth, Result.Failed refusal) {
+      if (growth == Growth.NEVER || !refusal.isShortage()) {
+        throw new ViolationException("quotas", description + " ended in " + refusal);
+      } else if (!context.history.allowsLostWrites) {
+        workload.quotaChecker.checkDenied(
+            description, AccessWorkload.GROWTH_MASK, startTime, scheduler.takeTimestamp());
       }
     }
 

@@ -11,12 +11,14 @@ import lockstep.checker.AccessChecker;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.access.Permission;
+import lockstep.shard.leader.access.QuotaGuard;
 import lockstep.simulation.environment.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A few keys and a channel under one prefix. The clients with the certificate {@link #OWNER} always
- * have every permission on it, and an administrator keeps changing those of {@link #GUEST}.
+ * have every permission on it, and an administrator keeps changing those of {@link #GUEST}, and the
+ * quota of the prefix.
  */
 public final class AccessWorkload {
   static final String OWNER = "owner";
@@ -29,14 +31,21 @@ public final class AccessWorkload {
 
   private static final int KEY_COUNT = 3;
 
-  /** No workload reaches it, so any refusal is a bug. */
-  private static final long QUOTA_BYTES = 1L << 40;
+  /** No workload reaches it. */
+  private static final long AMPLE_QUOTA_BYTES = 1L << 40;
+
+  /** The empty channel fills it. */
+  private static final long FULL_QUOTA_BYTES = QuotaGuard.CHANNEL_BYTES;
+
+  /** The permission to grow, which {@link #quotaChecker} follows. */
+  static final int GROWTH_MASK = 1;
 
   final String prefix;
   final List<Key> protectedKeys;
   final List<Key> openKeys;
   final ObjectName channel;
-  final AccessChecker checker = new AccessChecker(Permission.ALL);
+  final AccessChecker checker = new AccessChecker("permissions", Permission.ALL);
+  final AccessChecker quotaChecker = new AccessChecker("quotas", GROWTH_MASK);
 
   /** By id, when each write and put started. */
   final Map<Long, Long> startTimes = new HashMap<>();
@@ -92,22 +101,30 @@ public final class AccessWorkload {
         });
   }
 
-  /** Returns a random change of the guest's permissions. {@link #finishChange} must follow. */
+  /**
+   * Returns a random change of the guest's permissions and the quota. {@link #finishChange} must
+   * follow.
+   */
   public UnaryOperator<AccessPolicy> startChange() {
     int mask =
         scheduler.drawElement(
             List.of(0, Permission.ALL, scheduler.getRandom().nextInt(Permission.ALL)));
-    String quotaPrefix = scheduler.drawElement(List.of("", prefix));
+    long quotaBytes = scheduler.drawElement(List.of(AMPLE_QUOTA_BYTES, FULL_QUOTA_BYTES));
+    scheduler.trace("the prefix gets the quota", quotaBytes);
+    quotaChecker.startChange(
+        quotaBytes == AMPLE_QUOTA_BYTES ? GROWTH_MASK : 0, scheduler.takeTimestamp());
     scheduler.trace("the guest gets the permissions", Permission.formatMask(mask, ","));
     checker.startChange(mask, scheduler.takeTimestamp());
     return policy ->
         policy
             .withGrant(prefix, OWNER, Permission.ALL)
             .withGrant(prefix, GUEST, mask)
-            .withQuota(quotaPrefix, QUOTA_BYTES);
+            .withQuota("", AMPLE_QUOTA_BYTES)
+            .withQuota(prefix, quotaBytes);
   }
 
   public void finishChange() {
     checker.finishChange(scheduler.takeTimestamp());
+    quotaChecker.finishChange(scheduler.takeTimestamp());
   }
 }

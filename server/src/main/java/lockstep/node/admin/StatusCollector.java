@@ -26,6 +26,7 @@ import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
 import lockstep.replica.leader.Leadership;
 import lockstep.shard.inspection.MonitoredChannel;
+import lockstep.shard.inspection.QuotaUsage;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.inspection.TopicSummary;
@@ -41,6 +42,7 @@ public final class StatusCollector {
   private final List<ObjectName> stuckKeys = new ArrayList<>();
   private final List<TopicSummary> topics = new ArrayList<>();
   private final List<MonitoredChannel> monitoredChannels = new ArrayList<>();
+  private final List<QuotaUsage> quotas = new ArrayList<>();
   private final Set<Integer> formerShards = new HashSet<>();
   private ActivityCounters.Totals activity = ActivityCounters.Totals.ZERO;
   private int visitedLoopCount;
@@ -73,10 +75,11 @@ public final class StatusCollector {
       Leadership leadership = host.getLeadership();
       if (leadership != null) {
         stuckKeys.addAll(leadership.findStuckKeys(NodeHealth.MAX_STUCK_KEYS_PER_SHARD));
-        monitoredChannels.addAll(
-            ((ShardReport.Monitored)
-                    leadership.captureReport(new ShardQuery.MeasureMonitored()).get())
-                .channels());
+        ShardReport.Monitored monitored =
+            (ShardReport.Monitored)
+                leadership.captureReport(new ShardQuery.MeasureMonitored()).get();
+        monitoredChannels.addAll(monitored.channels());
+        quotas.addAll(monitored.quotas());
         topics.addAll(
             ((ShardReport.Topics) leadership.captureReport(new ShardQuery.ListTopics()).get())
                 .topics());
@@ -145,7 +148,8 @@ public final class StatusCollector {
             budget.budgetBytes(),
             budget.damagedBlocks(),
             TopicSummary.merge(topics)),
-        MonitoredChannel.mergeParts(monitoredChannels));
+        MonitoredChannel.mergeParts(monitoredChannels),
+        QuotaUsage.mergeParts(quotas));
   }
 
   /**

@@ -80,7 +80,7 @@ final class ParkedRequest implements PendingRequest {
     if (hasValue()) {
       channel.parkedOfferCount += isOffer() ? delta : 0;
       channel.parkedPutCount += delta;
-
+      channel.parkedValueBytes += (long) delta * operation.getPayloadBytes();
     } else if (isAwait()) {
       table.getTaker(session.getId()).subscribe(channel).addAwaitCount(delta);
     }

@@ -127,7 +127,11 @@ public sealed interface ShardReport {
   @Tag(240)
   record Values(Result result) implements ShardReport {}
 
-  /** The channels and subscriptions on the shard that its leader's settings list. */
+  /**
+   * The channels and subscriptions on the shard that its leader's settings list, and its part of
+   * each quota.
+   */
   @Tag(241)
-  record Monitored(List<MonitoredChannel> channels) implements ShardReport {}
+  record Monitored(List<MonitoredChannel> channels, List<QuotaUsage> quotas)
+      implements ShardReport {}
 }

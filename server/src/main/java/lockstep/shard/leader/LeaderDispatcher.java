@@ -455,7 +455,8 @@ public final class LeaderDispatcher implements ShardLeader {
     if (query instanceof ShardQuery.MeasureMonitored) {
       ShardReport report =
           new ShardReport.Monitored(
-              monitor.measureChannels(term.context.getTopicContext().currentTimeMillis()));
+              monitor.measureChannels(term.context.getTopicContext().currentTimeMillis()),
+              term.quotas.listLocalUsages());
       return () -> report;
     }
     return ShardInspector.captureReport(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ScanCursor;
@@ -48,7 +49,7 @@ public final class ObjectTable {
    * Starts a new count of the objects' sizes for {@code sizeObserver}, which replaces the last one.
    */
   public SizeCounter startCounting(SizeCounter.Observer sizeObserver) {
-    sizeCounter = new SizeCounter(records, sizeObserver);
+    sizeCounter = new SizeCounter(records, bundles, sizeObserver);
     return sizeCounter;
   }
 
@@ -171,10 +172,10 @@ public final class ObjectTable {
       return;
     }
     if (previous != null) {
-      bundles.countReference(ObjectRecords.decodeValidator(previous), -1);
+      countReference(write.name(), ObjectRecords.decodeValidator(previous), -1);
     }
     if (write instanceof ObjectWrite.Replace replace) {
-      bundles.countReference(replace.object().validator(), 1);
+      countReference(write.name(), replace.object().validator(), 1);
       byte[] record = ObjectRecords.createRecord(write.name(), replace.object(), records.pool);
       if (previous == null) {
         records.insertRecord(record);
@@ -188,6 +189,13 @@ public final class ObjectTable {
       records.removeRecord(slot);
       expiries.removeTtl(write.name());
       watches.recordWrite(write.name(), null);
+    }
+  }
+
+  private void countReference(ObjectName name, @Nullable Call validator, int delta) {
+    bundles.countReference(validator, delta);
+    if (sizeCounter != null) {
+      sizeCounter.countReference(name, validator, delta);
     }
   }
 

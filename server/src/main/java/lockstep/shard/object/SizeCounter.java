@@ -1,7 +1,10 @@
 package lockstep.shard.object;
 
 import java.util.function.Consumer;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
 import lockstep.protocol.ObjectName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the size of each object once, and then each change of it. Reading a large table at once
@@ -17,6 +20,11 @@ public final class SizeCounter {
   /** Gets each size or change, with its name in a range of {@code buffer}. */
   public interface Observer {
     void addBytes(byte[] buffer, int nameStart, int nameEnd, long byteCount);
+
+    /**
+     * A validator starts or stops using a bundle of {@code codeBytes}, if {@code delta} is 1 or -1.
+     */
+    void countReference(ObjectName name, BundleId id, int codeBytes, int delta);
   }
 
   /** A table of {@link ObjectRecords}. */
@@ -31,10 +39,12 @@ public final class SizeCounter {
   }
 
   private final Source records;
+  private final BundleStore bundles;
   private final Observer observer;
   private int countedSliceCount;
 
-  SizeCounter(Source records, Observer observer) {
+  SizeCounter(Source records, BundleStore bundles, Observer observer) {
+    this.bundles = bundles;
     this.records = records;
     this.observer = observer;
   }
@@ -57,11 +67,32 @@ public final class SizeCounter {
         ObjectRecords.NAME_OFFSET,
         ObjectRecords.getNameEnd(record),
         OBJECT_OVERHEAD_BYTES + ObjectRecords.getContentBytes(record));
+    Call validator = ObjectRecords.decodeValidator(record);
+    if (validator != null) {
+      reportReference(ObjectRecords.decodeName(record), validator, 1);
+    }
   }
 
   void countChange(ObjectName name, long byteCount) {
-    if (byteCount != 0 && (name.hashCode() & (SLICE_COUNT - 1)) < countedSliceCount) {
+    if (byteCount != 0 && isCounted(name)) {
       observer.addBytes(name.getBytes(), 0, name.getBytes().length, byteCount);
     }
+  }
+
+  void countReference(ObjectName name, @Nullable Call validator, int delta) {
+    if (validator != null && isCounted(name)) {
+      reportReference(name, validator, delta);
+    }
+  }
+
+  private void reportReference(ObjectName name, Call validator, int delta) {
+    BundleId id = validator.bundleId();
+    if (id != null) {
+      observer.countReference(name, id, bundles.getContent(id).length, delta);
+    }
+  }
+
+  private boolean isCounted(ObjectName name) {
+    return (name.hashCode() & (SLICE_COUNT - 1)) < countedSliceCount;
   }
 }

@@ -517,4 +517,13 @@ public sealed interface Command {
       state.access.countStep();
     }
   }
+
+  /** Ends the wait of a forced shard, whose policy has regained the changes that it had lost. */
+  @Tag(233)
+  record ConfirmAccessPolicy() implements Command {
+    @Override
+    public void applyTo(ShardState state) {
+      state.access.setConfirmed(true);
+    }
+  }
 }

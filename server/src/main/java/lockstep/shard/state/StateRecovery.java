@@ -44,6 +44,7 @@ public final class StateRecovery {
       }
     }
     state.movedKeys.suspend();
+    state.access.setConfirmed(false);
   }
 
   /** Starts the link to {@code shard} again, and makes both shards agree on their moves. */

@@ -181,6 +181,7 @@ class StatusReportTest {
             stuckKeys,
             ActivityCounters.Totals.ZERO,
             TopicHealth.NONE,
+            List.of(),
             List.of()),
         new ReplicaRole[] {LEADER, FOLLOWER, FOLLOWER});
   }
@@ -227,6 +228,7 @@ class StatusReportTest {
         List.of(),
         ActivityCounters.Totals.ZERO,
         TopicHealth.NONE,
+        List.of(),
         List.of());
   }
 

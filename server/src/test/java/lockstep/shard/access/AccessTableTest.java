@@ -7,9 +7,14 @@ import static lockstep.shard.access.Permission.READ;
 import static lockstep.shard.access.Permission.TAKE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
 import lockstep.protocol.ObjectKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.StoredObject;
@@ -18,6 +23,7 @@ import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.object.ObjectWrite;
 import lockstep.shard.object.WatchTable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AccessTableTest {
@@ -120,5 +126,35 @@ class AccessTableTest {
     assertThat(table.copyObjectBytes()).isEqualTo(followed);
     assertThat(followed[0]).isGreaterThan(objects.getByteCount()).isGreaterThan(followed[1]);
     assertThat(followed[2]).isPositive().isLessThan(followed[1]);
+  }
+
+  @Test
+  void codeOfValidatorsCountsOncePerQuota() {
+    byte[] code = new byte[100_000];
+    Call validator = new Call(BundleId.compute(code), new byte[0]);
+    BundleStore bundles = new BundleStore();
+    bundles.installBundle(BundleId.compute(code), code);
+    ObjectTable objects = new ObjectTable(bundles, new WatchTable());
+    AccessTable table = new AccessTable(objects);
+    BiConsumer<String, @Nullable Call> store =
+        (name, call) ->
+            objects.applyWrite(
+                new ObjectWrite.Replace(
+                    ObjectName.of(name),
+                    new StoredObject(ObjectKind.ATOM, new byte[1], call, null),
+                    true));
+    Supplier<long[]> countCopies =
+        () -> Arrays.stream(table.copyObjectBytes()).map(bytes -> bytes / code.length).toArray();
+    store.accept("a/1", validator);
+    table.setPolicy(AccessPolicy.EMPTY.withQuota("", 1L).withQuota("a/", 1L).withQuota("b/", 1L));
+    assertThat(countCopies.get()).containsExactly(1, 1, 0);
+
+    store.accept("a/2", validator);
+    store.accept("b/1", validator);
+    objects.applyWrite(new ObjectWrite.Delete(ObjectName.of("a/1")));
+    assertThat(countCopies.get()).containsExactly(1, 1, 1);
+
+    store.accept("a/2", null);
+    assertThat(countCopies.get()).containsExactly(1, 0, 1);
   }
 }

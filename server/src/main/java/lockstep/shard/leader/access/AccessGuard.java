@@ -31,6 +31,14 @@ public final class AccessGuard {
     return !table.getGrants().isEmpty();
   }
 
+  /**
+   * Returns whether the requests of {@code principal} must wait, because a forced recovery may have
+   * lost a change of its grants. Without TLS no client has a principal, or a grant to lose.
+   */
+  public boolean mustAwaitPolicy(String principal) {
+    return !table.isConfirmed() && !principal.isEmpty();
+  }
+
   public int findMask(String principal, ObjectName name) {
     return table.getGrants().findMask(principal, name);
   }

@@ -3,7 +3,7 @@ package lockstep.shard.leader.access;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import lockstep.protocol.FailureKind;
+import java.util.stream.IntStream;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -13,6 +13,7 @@ import lockstep.shard.access.AccessPolicy.Quota;
 import lockstep.shard.access.AccessTable;
 import lockstep.shard.access.PrefixIndex;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.inspection.QuotaUsage;
 import lockstep.shard.topic.Partition;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QuotaGuard {
   /** What an empty channel counts, and what creating a topic needs. */
-  private static final int CHANNEL_BYTES = 1024;
+  public static final int CHANNEL_BYTES = 1024;
 
   /** The growth that each acknowledgement allows its transaction, so that a backlog can drain. */
   private static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
@@ -102,7 +103,9 @@ public final class QuotaGuard {
             channel.getName(),
             CHANNEL_BYTES
                 + channel.getByteCount()
-                + ShardStatistics.VALUE_OVERHEAD_BYTES * channel.countAllValues());
+                + channel.getParkedValueBytes()
+                + ShardStatistics.VALUE_OVERHEAD_BYTES
+                    * (channel.countAllValues() + channel.getParkedWriteCount()));
       }
     }
     for (Partition partition : creations.topicTable().getPartitions()) {
@@ -122,6 +125,16 @@ public final class QuotaGuard {
   /** Returns the last measurement, which nobody may modify. */
   public long[] getLocalBytes() {
     return localBytes;
+  }
+
+  /** Returns the last measurement, with the prefixes and the limits. */
+  public List<QuotaUsage> listLocalUsages() {
+    return IntStream.range(0, quotas.size())
+        .mapToObj(
+            index ->
+                new QuotaUsage(
+                    quotas.get(index).prefix(), localBytes[index], quotas.get(index).maxBytes()))
+        .toList();
   }
 
   public void setRemoteBytes(long[] byteCounts) {
@@ -214,8 +227,7 @@ public final class QuotaGuard {
         || (growthBytes <= allowanceBytes && -freeBytes <= quota.maxBytes() / OVERDRAFT_DIVISOR)) {
       return null;
     }
-    return new Result.Failed(
-        FailureKind.LIMIT_EXCEEDED,
+    return Result.Failed.createShortage(
         ("the prefix \"%s\" uses about %d bytes of its quota of %d, and cannot grow by %d; delete"
                 + " objects, drain channels or subscriptions, or raise it with `lockstep quota`")
             .formatted(

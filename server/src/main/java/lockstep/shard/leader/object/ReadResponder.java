@@ -86,6 +86,9 @@ public final class ReadResponder {
     if (refusal != null) {
       refuseRead(client, read, refusal);
       return;
+    } else if (term.access.mustAwaitPolicy(client.getPrincipal())) {
+      delayRead(client, read);
+      return;
     } else if (tryDeny(client, read)) {
       return;
     }
@@ -113,7 +116,8 @@ public final class ReadResponder {
 
   /** Returns whether {@code queue} is empty afterwards. */
   private boolean resumeReads(ClientEndpoint client, ArrayDeque<ClientMessage.Query> queue) {
-    while (!queue.isEmpty() && !(client.isOpen() && client.isCongested())) {
+    boolean mustAwaitPolicy = term.access.mustAwaitPolicy(client.getPrincipal());
+    while (!queue.isEmpty() && !(client.isOpen() && (mustAwaitPolicy || client.isCongested()))) {
       ClientMessage.Query read = queue.remove();
       endWaiting(client, read);
       if (client.isOpen() && !tryDeny(client, read)) {

@@ -2,6 +2,7 @@ package lockstep.shard.leader.policy;
 
 import static lockstep.shard.access.AccessPolicy.PRIMARY_SHARD;
 
+import java.util.BitSet;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.access.AccessTable;
@@ -14,6 +15,9 @@ import lockstep.shard.state.Command;
  * Keeps the shards' copies of the access policy equal. Shard 0 and each other shard send each other
  * theirs until it is confirmed, and the higher revision prevails. So either side regains what a
  * forced recovery has lost.
+ *
+ * <p>A forced shard serves no principal until its copy is confirmed. A change is on every shard
+ * when its command returns, so any confirmed copy confirms another, and so do all copies together.
  */
 public final class PolicyExchange {
   private final Term term;
@@ -24,6 +28,9 @@ public final class PolicyExchange {
 
   /** By shard, the revision that it has confirmed since its link was last reset. */
   private final long[] confirmedRevisions;
+
+  /** The shards that have answered {@link LinkMessage.RecoverPolicy}. */
+  private final BitSet answeredShards = new BitSet();
 
   private long nextSendNanos;
 
@@ -51,15 +58,33 @@ public final class PolicyExchange {
   public void handleMessage(int source, LinkMessage.Access message) {
     if (message instanceof LinkMessage.Policy offer) {
       confirmedRevisions[source] = offer.policy().revision();
-      if (offer.policy().revision() > getRevision()) {
-        adoptPolicy(offer.policy());
-      }
+      adoptIfNewer(offer.policy());
       term.context.sendToShard(source, new LinkMessage.PolicyLogged(getRevision()));
     } else if (message instanceof LinkMessage.PolicyLogged logged) {
       confirmedRevisions[source] = logged.revision();
+    } else if (message instanceof LinkMessage.RecoverPolicy request) {
+      term.context.sendToShard(
+          source,
+          new LinkMessage.RecoveredPolicy(request.epoch(), table.getPolicy(), table.isConfirmed()));
+    } else if (message instanceof LinkMessage.RecoveredPolicy answer) {
+      handleRecoveredPolicy(source, answer);
     } else {
       usage.handleUsage(source, (LinkMessage.QuotaUsage) message);
     }
+  }
+
+  private void handleRecoveredPolicy(int source, LinkMessage.RecoveredPolicy answer) {
+    if (!table.isConfirmed() && answer.epoch() == links.getOwnEpoch()) {
+      adoptIfNewer(answer.policy());
+      answeredShards.set(source);
+      if (answer.isConfirmed() || hasAllAnswers()) {
+        term.appendCommand(new Command.ConfirmAccessPolicy());
+      }
+    }
+  }
+
+  private boolean hasAllAnswers() {
+    return answeredShards.cardinality() == confirmedRevisions.length - 1;
   }
 
   /** {@code shard} has a new leader, which may have lost its copy. */
@@ -70,8 +95,11 @@ public final class PolicyExchange {
   }
 
   public void handleTick() {
-    if (getRevision() == 0) {
+    if (getRevision() == 0 && table.isConfirmed()) {
       return;
+    } else if (!table.isConfirmed() && hasAllAnswers()) {
+      // This is the only shard.
+      term.appendCommand(new Command.ConfirmAccessPolicy());
     } else if (term.context.nanoTime() - nextSendNanos >= 0) {
       sendPolicies();
     }
@@ -81,6 +109,12 @@ public final class PolicyExchange {
 
   private long getRevision() {
     return table.getPolicy().revision();
+  }
+
+  private void adoptIfNewer(AccessPolicy policy) {
+    if (policy.revision() > getRevision()) {
+      adoptPolicy(policy);
+    }
   }
 
   private void adoptPolicy(AccessPolicy policy) {
@@ -97,9 +131,14 @@ public final class PolicyExchange {
   }
 
   private void sendPolicy(int shard) {
-    if ((term.shard == PRIMARY_SHARD) != (shard == PRIMARY_SHARD)
-        && confirmedRevisions[shard] < getRevision()
-        && term.context.isShardReachable(shard)) {
+    if ((term.shard == PRIMARY_SHARD) == (shard == PRIMARY_SHARD)
+        || !term.context.isShardReachable(shard)) {
+      return;
+    }
+    if (!table.isConfirmed()) {
+      term.context.sendToShard(shard, new LinkMessage.RecoverPolicy(links.getOwnEpoch()));
+    }
+    if (confirmedRevisions[shard] < getRevision()) {
       term.context.sendToShard(shard, new LinkMessage.Policy(table.getPolicy()));
     }
   }

@@ -127,6 +127,10 @@ public final class SessionGateway {
     if (receiptRefusal != null) {
       refuseAttach(client, new ServerMessage.AttachRefused(shard, receiptRefusal));
       return null;
+    } else if (term.access.mustAwaitPolicy(client.getPrincipal())) {
+      String reason = "shard " + shard + " was forced, and waits for the grants of other shards";
+      refuseAttach(client, new ServerMessage.AttachRefused(shard, reason));
+      return null;
     }
     if (existing != null && !existing.getPrincipal().equals(client.getPrincipal())) {
       // The session's results, deliveries and watches belong to its principal.

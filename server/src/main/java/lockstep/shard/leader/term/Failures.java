@@ -24,8 +24,7 @@ public final class Failures {
   }
 
   public static Result.Failed createPressureFailure(ResourcePressure pressure, int shard) {
-    return new Result.Failed(
-        FailureKind.LIMIT_EXCEEDED,
+    return Result.Failed.createShortage(
         "node "
             + pressure.nodeId()
             + " is "

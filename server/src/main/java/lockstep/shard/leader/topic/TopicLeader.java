@@ -129,7 +129,8 @@ public final class TopicLeader {
     if (table.findPartitionOf(put.channel()) == null) {
       return new Answer(createNotFound(put.channel()));
     } else if (pressure != null && pressure.isFull()) {
-      return fail(FailureKind.LIMIT_EXCEEDED, pressure.describeRefusal(describe(put.channel())));
+      return new Answer(
+          Result.Failed.createShortage(pressure.describeRefusal(describe(put.channel()))));
     }
     return new Answer(DONE, new TopicCommand.Append(put.channel(), put.value()));
   }

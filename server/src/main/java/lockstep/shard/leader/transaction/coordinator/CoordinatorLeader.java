@@ -97,6 +97,7 @@ public final class CoordinatorLeader {
       declineJob(
           job, new LinkMessage.AbortCause(AbortReason.MOVED, null, Footprint.EMPTY, null, null));
     } else if (term.memory.hasRoomForRequest(job.call().payload().length)
+        && !term.access.mustAwaitPolicy(job.principal())
         && canBegin(footprint)
         && sequencer.canInvolve(job.request().origin())) {
       beginAttempt(job, null, footprint, selector.findMatch(job.footprint()).basis());

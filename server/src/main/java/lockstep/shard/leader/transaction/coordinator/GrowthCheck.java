@@ -4,7 +4,6 @@ import java.util.Map;
 import lockstep.evaluation.Evaluation;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
-import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
@@ -109,8 +108,7 @@ final class GrowthCheck {
               ? term.context.getTopicContext().findPressure(view.getChannelOwner(name))
               : null;
       if (pressure != null && pressure.isFull()) {
-        return new Result.Failed(
-            FailureKind.LIMIT_EXCEEDED, pressure.describeRefusal(TopicName.describe(name)));
+        return Result.Failed.createShortage(pressure.describeRefusal(TopicName.describe(name)));
       }
     }
     return null;
