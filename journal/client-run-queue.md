@@ -11,27 +11,34 @@ All figures are single runs on a virtual Xeon that other jobs also used, where i
 
 ## Threads: `RunQueue` and `BacklogLimit`
 
-The process counts blocked callers whose results have waited 4 ms, for an I/O thread or for a processor. Above four per processor, the handler pool
-shrinks by half of the surplus in each period of 4 ms. Otherwise its limit grows by an eighth, until it is lifted. The signal is the client's own queue, so
+The process counts blocked callers whose results have waited 4 ms, for an I/O thread or for a processor. Those above four per processor are a surplus.
+If 14 of the last 16 periods of 4 ms had one, the handler pool shrinks by half of it. In a period without one its limit grows by an eighth, until it is lifted. The signal is the client's own queue, so
 handlers that sleep or wait for a lost shard do not lower the limit.
 
 A test program on 3 cores ran tasks that wait three times for 3 ms:
 
 | Load | Variant | Tasks/s | µs per task | Active threads |
 |---|---|---|---|---|
-| 4,096 in flight | No limit, 4 runs | 20,800 to 25,300 | 110 to 133 | 3,500 |
+| 4,096 in flight | No limit, 6 runs | 20,800 to 25,300 | 110 to 135 | 3,500 |
 | | Counting only threads that are woken and have not run, 2 runs | 18,400, 24,300 | 153, 114 | 3,600 |
-| | **Also those that a cycle of over 4 ms wakes**, 3 runs | 33,100 to 33,900 | 75 to 77 | 1,000 |
+| | First version: also those that a cycle of over 4 ms wakes, at any surplus; 4 runs | 33,100 to 34,600 | 74 to 77 | 1,000 |
+| | **Chosen: only at a lasting surplus**, 2 runs | 30,800, 30,900 | 87, 85 | 1,000, 1,800 |
 | | Shrinking by the whole surplus, with cycles of over 2 ms | 31,400 | 72 | 600 |
 | 6,000 in flight that also sleep for 50 ms | No limit | 20,400 | 136 | 5,600 |
-| | **Chosen** | 20,400 | 129 | 1,900 |
+| | First version | 20,400 | 129 | 1,900 |
 | | Shrinking by the whole surplus, with cycles of over 2 ms | 18,000 | 118 | 400 |
 | 22,000/s with a stall of 0.5 s | No limit, 2 runs | 17,500, 18,400, so it never catches up | 145, 127 | 5,400 |
-| | **Chosen**, 2 runs | 21,200, 22,800 | 103, 101 | 800 |
+| | First version, 2 runs | 21,200, 22,800 | 103, 101 | 800 |
+| | **Chosen**, 2 runs at a quieter time | 22,000 | 80, 81 | 300 |
+| Virtual threads on JDK 25, results in bursts every 25 ms | No limit | 52,700 | 33 | |
+| | First version | 47,400 | 35 | |
+| | **Chosen** | 53,900 | 29 | |
 
-Two earlier pairs of the last load got only about one of the three cores, and gave 15,400 and 1,500 without the limit, and 6,200 and 10,700 with it.
+Two earlier pairs of the load with a stall got only about one of the three cores, and gave 15,400 and 1,500 without the limit, and 6,200 and 10,700 with the first version.
 
 The first guess, that the backlog is in the kernel's run queue, was wrong. Woken threads preempt the I/O thread, so it waits in the sockets.
+The second, that any surplus means saturation, was wrong too. A server answers in large batches, between which the processors are idle.
+On JDK 25 the first version ran the dispatch job at 29,800 and about 35,000 tasks/s, against 50,200 in one run without a limit.
 
 ## Waiting handlers: `StartLimit`
 
@@ -45,7 +52,7 @@ One server on 4 cores, and the producers and one worker process on 4 more:
 | Change | Load | Tasks/s | Client µs | Server µs |
 |---|---|---|---|---|
 | None | Blocking, 8,192 in flight | 27,100 | 115 | 57 |
-| Thread limit | | 31,800 | 104 | 62 |
+| Thread limit, first version (as in the rows below) | | 31,800 | 104 | 62 |
 | Thread limit | Futures, 4,096 in flight | 71,200 | 42 | 47 |
 | Thread limit | Futures, 64,000 in flight | 30,300 | 81 | 122 |
 | And `StartLimit` | | 80,300 | 42 | 44 |

@@ -21,6 +21,14 @@ final class BacklogLimit {
   /** Without a surplus, the thread limit grows by this fraction in each period. */
   private static final int GROWTH_DIVISOR = 8;
 
+  /**
+   * A surplus counts if so many of the last periods had one. Otherwise results arrive in bursts,
+   * between which processors are idle, and fewer threads would finish fewer tasks.
+   */
+  private static final int MIN_SURPLUS_PERIOD_COUNT = 14;
+
+  private static final int HISTORY_PERIOD_COUNT = 16;
+
   static final int UNLIMITED = Integer.MAX_VALUE;
 
   private record Sample(
@@ -38,6 +46,9 @@ final class BacklogLimit {
 
   /** {@link #UNLIMITED} unless a period is running. */
   private volatile int threadLimit = UNLIMITED;
+
+  /** A bit for each of the last periods, set if it had a surplus. */
+  private volatile int surplusHistory;
 
   BacklogLimit(WorkerPool pool, RunQueue runQueue) {
     this.pool = pool;
@@ -78,7 +89,13 @@ final class BacklogLimit {
     maxWaitingCount =
         isBusy ? Math.min(activeCount / ACTIVE_THREADS_PER_WAITING_TASK, taskCount / 2) : 0;
     boolean isStalled = taskCount == 0 && activeCount >= start.activeCount();
-    int limit = computeThreadLimit(threadLimit, activeCount, surplusCount, isStalled);
+    int history = recordSurplus(surplusHistory, surplusCount > 0);
+    surplusHistory = history;
+    boolean isLasting = isSurplusLasting(history);
+    int limit =
+        surplusCount > 0 && !isLasting && isBusy
+            ? threadLimit
+            : computeThreadLimit(threadLimit, activeCount, isLasting ? surplusCount : 0, isStalled);
     threadLimit = limit;
     pool.setMaxActiveCount(limit);
     if (isBusy || limit != UNLIMITED) {
@@ -86,6 +103,14 @@ final class BacklogLimit {
     } else {
       isPeriodRunning.set(false);
     }
+  }
+
+  static int recordSurplus(int history, boolean hasSurplus) {
+    return (history << 1 | (hasSurplus ? 1 : 0)) & ((1 << HISTORY_PERIOD_COUNT) - 1);
+  }
+
+  static boolean isSurplusLasting(int history) {
+    return Integer.bitCount(history) >= MIN_SURPLUS_PERIOD_COUNT;
   }
 
   /** {@code isStalled} is whether no task has started or ended in the period. */

@@ -122,6 +122,19 @@ class WorkerPoolTest {
   }
 
   @Test
+  void burstsWithGapsAreNoLastingSurplus() {
+    int history = 0;
+    for (int period = 0; period < 100; period++) {
+      history = BacklogLimit.recordSurplus(history, period % 4 != 0);
+      assertThat(BacklogLimit.isSurplusLasting(history)).isFalse();
+    }
+    for (int period = 0; period < 14; period++) {
+      history = BacklogLimit.recordSurplus(history, true);
+    }
+    assertThat(BacklogLimit.isSurplusLasting(history)).isTrue();
+  }
+
+  @Test
   void tasksThatWaitForEachOtherAllStartDespiteASurplus() throws InterruptedException {
     RunQueue runQueue = new RunQueue(/* processorCount= */ 1);
     runQueue.recordWakeUps(10_000);
