@@ -34,3 +34,17 @@ They are measured only when a status is requested. The first version broke the w
 - Programs compare the message "Invalid reference state" with Clojure's, and the tutorial prints it. So the cause names the object, and the message stays. A suppressed exception would have kept the cause as in Clojure too, but the REPL does not print those.
 - A dead letter must not have its ordering key, or one letter would block the next. The key follows the stored failure, whose released layout is a prefix of the new one.
 - A consumer that ends asks once whether its channel is closed. Any other answer means a deletion, also if the channel has been created again.
+
+## An independent trial
+
+It used three server processes with TLS.
+
+| Trial | Result |
+|---|---|
+| A hung handler, before and after a SIGKILL of its shard's leader | One command names the value, the client and the age, which fell by 0.6 s |
+| Six producers, half of them in transactions, with 863 changes of the buffer's size and that kill | All 4,323 values arrived once and in order |
+| 201 listings during seeks, trims and new subscriptions, with values up to 1.5 MB | No gap and no reordering |
+| Validators and a comparator that 0.3.0 stored, and that call `getName` of a handle | **After the upgrade every write to a validator's object failed with `NoSuchMethodError`** |
+
+The new return type of `getName` had been taken for a change of source code alone. But stored code is never recompiled, so the sandbox now links the old descriptor to `getObjectName`.
+No other public method of the handles, their options and their errors has been removed since 0.3.0.

@@ -37,3 +37,17 @@ With 16 shards, a quarter of the CPU time inflated the file, which each pass rea
 
 `ResharderTest` drains random states before and after, and compares all that a client could see. It also fails when `ShardState` gets a table that nobody has decided on.
 Six in ten restores of the simulator draw a new shard count. `BackupUnderLoadTest` audits a backup of 64 shards, taken under dispatch load, as 64, 16 and 256.
+
+An independent trial backed up three server processes with 64 shards under TLS, at scale 0.1 and 300 tasks/s, while keys moved. The 205,304 objects came with topics, TTLs,
+validators, a grant and a quota. It was restored as 16, after a killed restore as 256, and as 256. Both times:
+
+| Check | Result |
+|---|---|
+| Objects | All equal those of `open-backup`, and the totals of depots and accounts hold |
+| Tasks | Each of the ids 0 to 50,049 is pending or has one event. The drivers' versions and the parcels' charges agree with the events |
+| Subscriptions | Each gets exactly its unacknowledged values, in the order of their keys. A lagged one reports the same count |
+| Channels, validators, the grant and the quota | Unchanged |
+| TTLs, with 256 shards only | Those with about 378 s left ended 378 to 385 s after the restore |
+
+A forced cluster of 6 shards was restored as 1, then 300, then 7, with puts and held values at each step. No value was lost or reordered.
+A backup that overlaps a `force` was not tried.

@@ -84,3 +84,6 @@ A server that runs and answers nobody cannot be excluded by any rule, since it s
 The cost: if all three replicas of a shard are down at once and only two return, they wait for the third, as after a power loss.
 The model has a `force` step now, and finds a violation if a stopped peer keeps its ids. The lists of such peers made its test take 131 s.
 Treating the two hosts and the two peers as interchangeable lowered that to 37 s.
+
+An independent trial on server processes, each time with one server down, found no new wait. Single restarts in turn resumed after SIGKILL, after SIGTERM, after a crash loop, and after
+a restart of all. With five servers, two that restarted together stopped only the shard that they shared with the absent one. With three, those two wait, as they did in 0.3.0.
