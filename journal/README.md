@@ -11,7 +11,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Storage | [The WAL](wal.md), [topics](topics.md), [version numbers](versions.md), [frozen old formats](frozen-old-formats.md) |
 | Restarts | [Restart proofs](restart-proofs.md), [the comparison of logs](rolled-back-disks.md), [servers that answer](answering-servers.md), [the time of a restart](restart-time.md) |
 | Recovery | [Backup and restore](backup.md), [another shard count](resharding.md), [epochs and moving disks](forced-recovery.md), [`force` is final](final-force.md), [the lineage of a forced history](force-lineage.md) |
-| Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [the shard count](shard-count.md) |
+| Placement | [No metadata group](placement.md), [one controller and one transfer budget](steady-placement.md), [cold servers](cold-servers.md), [separate machines](separate-machines.md), [the shard count](shard-count.md) |
 | Network | [Gateways](data-path.md), [cycles on a pool of threads](loop-pool.md), [fewer turns in a cycle](turns-per-cycle.md), [packets, runs and delivery windows](client-messages.md), [mutual TLS](tls.md) |
 | Shard state | [Bytes or objects](state-form.md), [the structure of a leader](leader-structure.md), [scans and expiry](scans-and-expiry.md), [snapshots](snapshots.md), [watch events](watch-confirmation.md) |
 | Transactions | [Sequencing](sequencing.md), [moving keys](key-moves.md), [routing to pools](key-routing.md), [retries in an outage](outage-retries.md), [key prediction](key-prediction.md), [turns on a full channel](turns-for-transactional-puts.md) |

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntBinaryOperator;
+import java.util.function.Predicate;
 import lockstep.cluster.NodeCondition.Health;
 import lockstep.cluster.NodeLoad.LoopLoad;
 import lockstep.cluster.NodeLoad.ShardLoad;
@@ -32,10 +33,15 @@ public final class LeaderPlanner {
    *
    * @param imbalance by how much the source would still lead more shards than the target does, as a
    *     fraction of the mean number; infinite if the move relieves an overload
+   * @param isTargetCold whether the target will probably return the shard at once
    * @param isPremature whether the target is cold and already has a shard to warm up with
    */
   public record Move(
-      PlacementChange change, double imbalance, double utilization, boolean isPremature) {}
+      PlacementChange change,
+      double imbalance,
+      double utilization,
+      boolean isTargetCold,
+      boolean isPremature) {}
 
   /**
    * The utilization of a loop, or of a node's cores, above which its queue dominates its latency.
@@ -145,12 +151,14 @@ public final class LeaderPlanner {
         if (isEligible(target)
             && !laggingNodeIds.contains(target.node.nodeId())
             && imbalance > (best == null ? 0 : best.imbalance())) {
+          boolean isCold = target.node.load().isCold();
           best =
               new Move(
                   createChange(route, target),
                   imbalance,
                   getUtilization(shard),
-                  target.leaderCount > 0 && target.node.load().isCold());
+                  isCold,
+                  isCold && target.leaderCount > 0);
         }
       }
     }
@@ -178,9 +186,9 @@ public final class LeaderPlanner {
    * Returns a hand-over for each shard that {@code nodeId} leads, the heaviest first. That one goes
    * to a warm JVM if there is one, because a cold one could not keep up with it.
    *
-   * @param allowsSlowTargets whether a slow node is better than none
+   * @param isAcceptable whether a node with that report is better than none
    */
-  public List<PlacementChange> planEvacuation(int nodeId, boolean allowsSlowTargets) {
+  public List<PlacementChange> planEvacuation(int nodeId, Predicate<NodeLoad> isAcceptable) {
     List<PlacementChange> changes = new ArrayList<>();
     List<Route> ledRoutes =
         routes.stream()
@@ -192,7 +200,7 @@ public final class LeaderPlanner {
       boolean isHeaviest = shard == ledRoutes.get(0).shard();
       NodePlan target =
           findTargets(route).stream()
-              .filter(node -> allowsSlowTargets || !node.node.load().isSlow())
+              .filter(node -> isAcceptable.test(node.node.load()))
               .min(
                   Comparator.comparing(
                           (NodePlan node) ->

@@ -15,6 +15,9 @@ public final class MoveBudget {
   /** The utilization, in event loops, that may change its node in one round. */
   private static final double UTILIZATION_PER_ROUND = 0.0125;
 
+  /** A cold node warms up only while it leads, so its turns are a few rounds apart. */
+  private static final double MAX_COLD_DEBT = 3 * UTILIZATION_PER_ROUND;
+
   private int imbalancedRoundCount;
 
   /** The utilization that has moved ahead of the budget. */
@@ -29,7 +32,7 @@ public final class MoveBudget {
     } else if (!isMoving) {
       imbalancedRoundCount++;
     } else if (debt == 0 && !move.isPremature()) {
-      debt = move.utilization();
+      debt = move.isTargetCold() ? Math.min(move.utilization(), MAX_COLD_DEBT) : move.utilization();
       return true;
     }
     return false;

@@ -17,6 +17,7 @@ public final class SlownessDetector {
   /** The margin is the failure timeout divided by this. */
   private static final int MARGIN_DIVISOR = 10;
 
+  private static final int BACKLOG_FACTOR = 4;
   private static final int MAX_BACKOFF_SHIFT = 4;
 
   private final Timeouts timeouts;
@@ -52,13 +53,18 @@ public final class SlownessDetector {
         || peakDelayNanos > reported.peakDelayNanos() + marginNanos / 2;
   }
 
-  /** Takes in this node's current delay and the reports of its live peers. */
-  public void update(long delayNanos, List<NodeLoad> peers, long nowNanos) {
+  /**
+   * Takes in this node's current delay and the reports of its live peers.
+   *
+   * @param hasBacklog whether the node is falling behind, so that the delay is urgent
+   */
+  public void update(long delayNanos, boolean hasBacklog, List<NodeLoad> peers, long nowNanos) {
     long settlingNanos = timeouts.getSettlingNanos();
     double decay = StrictMath.pow(0.5, (nowNanos - lastUpdateNanos) / (2.0 * settlingNanos));
     peakDelayNanos = Math.max(delayNanos, (long) (peakDelayNanos * decay));
     boolean isMinority = 2 * peers.stream().filter(NodeLoad::isSlow).count() + 1 < peers.size();
     double excess = isMinority ? (double) delayNanos / computeLimitNanos(peers) - 1 : -1;
+    excess *= hasBacklog && excess > 0 ? BACKLOG_FACTOR : 1;
     // One update is never enough, so peers that were delayed at the same moment can report it.
     long stepNanos =
         Math.min((long) (excess * (nowNanos - lastUpdateNanos)), timeouts.getFailureNanos() / 2);

@@ -38,6 +38,11 @@ final class Balancer {
   /** Sizes change all the time, so they alone cause a new plan only once in this many rounds. */
   private static final int REPLANNING_ROUND_COUNT = 20;
 
+  /** The utilization, in event loops, of shards that would overload a cold node. */
+  private static final double BUSY_UTILIZATION = 0.2;
+
+  private static final long MAX_WARM_UP_NANOS = 60_000_000_000L;
+
   private final EventLoop loop;
   private final Executor backgroundExecutor;
   private final ShardLoops loops;
@@ -98,12 +103,34 @@ final class Balancer {
     }
     if (isLeading && (directory.isDegraded() || directory.isSlow() || monitor.isColdAndBehind())) {
       createLeaderPlanner(assessNodes())
-          .planEvacuation(ownNodeId, directory.isDegraded())
+          .planEvacuation(ownNodeId, this::isBetterThanOwnNode)
           .forEach(this::applyChange);
     }
     if (isRoundDue) {
+      directory.setNeededByColdPeer(isBusy() && hasWarmingPeer());
       runRound();
     }
+  }
+
+  private boolean isBetterThanOwnNode(NodeLoad load) {
+    return directory.isDegraded() || (!load.isSlow() && (directory.isSlow() || !load.isCold()));
+  }
+
+  private boolean isBusy() {
+    return monitor.getLoad(directory.getOwnNodeId()).shards().stream()
+            .mapToDouble(ShardLoad::utilization)
+            .sum()
+        > BUSY_UTILIZATION;
+  }
+
+  /** A node that is still cold long after its start has no shard to lead. */
+  private boolean hasWarmingPeer() {
+    return directory.getPeers().stream()
+        .anyMatch(
+            peer ->
+                peer.isHealthyFor(0, loop.nanoTime())
+                    && !peer.isHealthyFor(MAX_WARM_UP_NANOS, loop.nanoTime())
+                    && monitor.getLoad(peer.getNodeId()).isCold());
   }
 
   private boolean isWorking(int nodeId) {

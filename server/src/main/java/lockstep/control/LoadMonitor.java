@@ -40,7 +40,7 @@ final class LoadMonitor {
   private final List<ShardLoad> shardLoads = new ArrayList<>();
 
   /** This loop has almost no work, so its lateness shows pauses of the whole process exactly. */
-  private final MovingMedian tickDelays = new MovingMedian(5);
+  private final MovingMedian tickDelays = new MovingMedian(3);
 
   private final long tickNanos;
   private final int coreCount;
@@ -98,7 +98,8 @@ final class LoadMonitor {
             .filter(entry -> entry.getKey() != ownNodeId)
             .map(Map.Entry::getValue)
             .toList();
-    detector.update(delayNanos, peers, nowNanos);
+    boolean hasBacklog = loops.getLoops().stream().anyMatch(loop -> loop.hasBacklog(nowNanos));
+    detector.update(delayNanos, hasBacklog, peers, nowNanos);
     if (isReportDue || detector.hasChangedSince(getLoad(ownNodeId))) {
       reportLoad(readings);
     }
@@ -106,7 +107,7 @@ final class LoadMonitor {
     isColdAndBehind =
         getLoad(ownNodeId).isCold()
             && 2 * peers.stream().filter(NodeLoad::isCold).count() < peers.size()
-            && loops.getLoops().stream().anyMatch(loop -> loop.hasBacklog(nowNanos));
+            && hasBacklog;
   }
 
   /**

@@ -92,6 +92,12 @@ public final class Node {
                         && current.getServices().directory().isAlive(voter.nodeId()));
   }
 
+  /** Returns whether {@link #startShutdown} would now overload a cold peer. Thread-safe. */
+  public boolean isNeededByColdPeer() {
+    ClusterNode current = core.getCluster();
+    return current != null && current.getServices().directory().isNeededByColdPeer();
+  }
+
   /** Call it before the environment's threads stop, while the node still knows its live peers. */
   public void prepareClose() {
     ClusterNode current = core.getCluster();

@@ -28,6 +28,7 @@ public final class PeerDirectory {
   private volatile boolean isDegraded;
   private volatile boolean isStopping;
   private volatile boolean isSlow;
+  private volatile boolean isNeededByColdPeer;
 
   private volatile @Nullable ResourcePressure pressure;
   private volatile @Nullable TopicPressure topicPressure;
@@ -128,6 +129,15 @@ public final class PeerDirectory {
 
   public void setSlow(boolean slow) {
     isSlow = slow;
+  }
+
+  /** Returns whether this node's shards are too busy for a peer that is still warming up. */
+  public boolean isNeededByColdPeer() {
+    return isNeededByColdPeer;
+  }
+
+  public void setNeededByColdPeer(boolean needed) {
+    isNeededByColdPeer = needed;
   }
 
   public boolean isStopping() {

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lockstep.admin.client.Polling;
 import lockstep.environment.NodeEnvironment;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Node} on threads, sockets and files, and restarts it when it asks. Thread-safe. */
 public final class Server implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+  /** With {@link #HAND_OVER_TIMEOUT}, below the 30 s that Kubernetes allows by default. */
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(24);
 
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -176,21 +180,29 @@ public final class Server implements Closeable {
 
   /**
    * Hands the server's shards to other replicas, so that stopping it costs no election. Gives up
-   * after 3 s, because those replicas may be stopping too.
+   * after 3 s, because those replicas may be stopping too. A busy server first serves on while a
+   * restarted peer warms up.
    */
   public synchronized void handOverShards() {
     Node node = currentRun == null ? null : currentRun.node;
     if (node == null) {
       return;
     }
+    if (node.isNeededByColdPeer()) {
+      LOGGER.info("Stopping once the restarted servers have warmed up");
+      waitBeforeStop("the warm-up", WARM_UP_TIMEOUT, node::isNeededByColdPeer, "a peer is cold");
+    }
     node.startShutdown();
+    waitBeforeStop(
+        "the hand-over", HAND_OVER_TIMEOUT, node::hasShardToHandOver, "it still leads shards");
+  }
+
+  private static void waitBeforeStop(
+      String step, Duration timeout, BooleanSupplier isPending, String reason) {
     try {
-      Polling.waitUntil(
-          "the hand-over",
-          HAND_OVER_TIMEOUT,
-          () -> node.hasShardToHandOver() ? "it still leads shards" : null);
-    } catch (IOException timeout) {
-      LOGGER.warn("Stopping anyway: {}", timeout.getMessage());
+      Polling.waitUntil(step, timeout, () -> isPending.getAsBoolean() ? reason : null);
+    } catch (IOException failure) {
+      LOGGER.warn("Stopping anyway: {}", failure.getMessage());
     }
   }
 

@@ -478,12 +478,12 @@ class PlannerTest {
   void evacuatesToASlowNodeOnlyIfAllowed() {
     createCluster(3, 3);
     slowNodeIds.addAll(List.of(1, 2));
-    assertThat(createLeaderPlanner().planEvacuation(0, false)).isEmpty();
-    assertThat(createLeaderPlanner().planEvacuation(0, true)).hasSize(22);
+    assertThat(createLeaderPlanner().planEvacuation(0, load -> !load.isSlow())).isEmpty();
+    assertThat(createLeaderPlanner().planEvacuation(0, load -> true)).hasSize(22);
   }
 
   private void evacuateNode(int nodeId) {
-    createLeaderPlanner().planEvacuation(nodeId, false).forEach(this::applyChange);
+    createLeaderPlanner().planEvacuation(nodeId, load -> !load.isSlow()).forEach(this::applyChange);
   }
 
   @Test

@@ -23,6 +23,7 @@ class SlownessDetectorTest {
           .toList();
   private long nowNanos;
   private int slowTickCount;
+  private boolean hasBacklog;
 
   /** Runs all nodes for {@code millis}. {@code delayMillis} maps a node to its delay. */
   private void runNodes(long millis, IntToLongFunction delayMillis) {
@@ -44,7 +45,9 @@ class SlownessDetectorTest {
       for (int index = 0; index < detectors.size(); index++) {
         List<NodeLoad> peers = new ArrayList<>(reports);
         peers.remove(index);
-        detectors.get(index).update(delayMillis.applyAsLong(index) * MILLISECOND, peers, nowNanos);
+        detectors
+            .get(index)
+            .update(delayMillis.applyAsLong(index) * MILLISECOND, hasBacklog, peers, nowNanos);
         slowTickCount += detectors.get(index).isSlow() ? 1 : 0;
       }
     }
@@ -77,6 +80,15 @@ class SlownessDetectorTest {
     runNodes(1000, node -> node == 0 ? 30 : 0);
     assertThat(slowTickCount).isZero();
     runNodes(500, node -> node == 0 ? 30 : 0);
+    assertThat(detectors.get(0).isSlow()).isTrue();
+  }
+
+  @Test
+  void actsOnAMildDelaySoonerWithABacklog() {
+    hasBacklog = true;
+    runNodes(1000, node -> node == 0 ? 20 : 0);
+    assertThat(slowTickCount).isZero();
+    runNodes(400, node -> node == 0 ? 30 : 0);
     assertThat(detectors.get(0).isSlow()).isTrue();
   }
 

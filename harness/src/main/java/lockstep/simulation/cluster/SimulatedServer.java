@@ -187,6 +187,10 @@ public final class SimulatedServer {
     Objects.requireNonNull(node).startShutdown();
   }
 
+  public boolean isNeededByColdPeer() {
+    return Objects.requireNonNull(node).isNeededByColdPeer();
+  }
+
   /** Kills the process, if any, and keeps it stopped until {@link #endOutage}. */
   public void startOutage(boolean isPowerLoss) {
     outageCount++;

@@ -5,6 +5,7 @@ import static lockstep.simulation.environment.Scheduler.SECOND;
 import static lockstep.simulation.placement.LoadedCluster.BUSY_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.Scheduler;
@@ -108,6 +109,24 @@ class SteadinessTest {
     busyServer.endOutage();
     scheduler.runFor(40 * SECOND);
     assertThat(load.countLeaders(busyServer)).isGreaterThan(1);
+  }
+
+  @Test
+  void busyServerIsNeededUntilARestartedPeerIsWarm() {
+    load.setCompilationDuration(6 * SECOND);
+    SimulatedServer peer =
+        load.cluster.getServers().stream()
+            .filter(Predicate.not(busyServer::equals))
+            .toList()
+            .get(0);
+    assertThat(busyServer.isNeededByColdPeer()).isFalse();
+    peer.startOutage(false);
+    scheduler.runFor(SECOND);
+    peer.endOutage();
+    scheduler.runFor(10 * SECOND);
+    assertThat(busyServer.isNeededByColdPeer()).isTrue();
+    scheduler.runFor(15 * SECOND);
+    assertThat(busyServer.isNeededByColdPeer()).isFalse();
   }
 
   @Test
