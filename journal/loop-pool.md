@@ -1,5 +1,7 @@
 # Cycles on a pool of threads
 
+**Changed in part.** [Fewer turns in a cycle](turns-per-cycle.md) has the present deadline, and later measurements.
+
 ## Problem
 
 A server had one network thread, one WAL thread and a fixed number of shard loops, each a thread with a fixed set of shards.

@@ -22,4 +22,52 @@ So each of the 16 loops had a turn in every cycle, and each sync added more. Two
 | A follower encodes its acknowledgement when it appends, and the network loop holds it until the WAL is synced. A sync wakes a loop only for a vote, a copy of the log, or a commit that the leader's own sync completes | The acknowledgement leaves after the same sync as before. If a later leader replaces the entry meanwhile, the effect is that of a delayed message. It is bound to its connection, and a new connection makes the follower repeat it |
 | With two or more messages in flight to a follower, only a majority gets an entry at once. The others get it with the next entry, or when their pipeline drains, the log commits or a ReadIndex round starts | It only delays messages. It needs no timer: a silent follower delays an entry until the next one, or until the other follower's last acknowledgement |
 | A loop creates its state for a client at the client's first packet | Before, all 16 loops visited all 400 clients 20 times a second, although a third of them lead a shard |
+| A loop reads and writes its sockets through one buffer each, and writes a frame at once | A buffer that a full socket still holds is replaced. TLS keeps parts of a read, and so allocates for it |
 | The deadline of a cycle is 0.1 ms plus twice the network loop's turn, up to the previous 0.7 ms | Pacing affects no safety property |
+
+## Measurements
+
+A build with temporary switches changed its variant every 1 to 2 s within one run, so all variants share the JVM's state and the host's load. Each figure is the median of
+three or four such windows. CPU time leaves out compilation. The p99 is the median of those of 200 ms, so it leaves out most pauses.
+
+| Hot counter, 1,024 in flight, 11 shared cores of a Xeon | Per second | Server µs | Wake-ups per ms |
+|---|---|---|---|
+| Deadline 0.7 ms and target 0.4 ms, as before | 346,000 | 3.9 | 0.4 |
+| Proportional deadline, and a target of 4/7 of it | 380,000 | 4.6 | 1.8 |
+| **The same with a target of at least 0.2 ms** | 390,000 | 4.0 | 1.2 |
+| With at least 0.4 ms | 351,000 | 3.7 | 0.3 |
+
+The counter's leader then computes for three quarters of the time, mostly in evaluation, so pacing has little more to give.
+
+With the reused buffers, sending a packet took 1.3 µs outside the kernel instead of 2.1, in one profile each at 15,000 tasks a second. The two runs had different batches,
+so their totals cannot be compared. The gain is about 2% of a task.
+
+An idle cluster of three servers, 200 s after its start and beside one of 0.3.0 on the same cores, used 126 ms of CPU time per second against 131. After 50 s, while both
+still compiled, the figures were 296 and 291. That is one run, from before these changes.
+
+## Rejected: a least time between polls
+
+400 clients at 13,000 tasks a second, on 11 cores of a Xeon that had other load.
+
+| Polls | Server µs | p50 ms | p99 ms |
+|---|---|---|---|
+| **As soon as a cycle ends** | 270 | 14 | 23 |
+| Every 0.4 ms | 226 | 22 | 31 |
+| Every 0.7 ms | 207 | 30 | 38 |
+| Every 0.7 ms, with output to peers sent at once | 215 | 21 | 30 |
+| Every 1.1 ms, likewise | 194 | 28 | 42 |
+
+Twice the latency buys a quarter of the CPU time. On the EPYC, overloaded runs with cycles of 3 ms still cost 170 µs per task, at 25% steal time. **No pacing came near 130 µs with 400 clients.**
+What remains is per task and per packet: each client has too few messages to share a frame.
+
+## Wrong guesses
+
+- The p99 was expected to be that of collections. It is 1.4 times the median in the typical 200 ms, which have no pause. A task crosses a server about 22 times, at 1.3 cycles each, and waits for about four syncs.
+- `RaftLog.getFloorEntry` has up to 3% of a profile, but is not called: its samples include SHA-256 and no `TreeMap`, so the compiler's debug information is wrong.
+- Attaching a profiler to a running server made it compile again, with a third of all samples. Start the server with the agent.
+
+## Not built
+
+- Client sockets on a thread of their own. They would shorten the cycle, and so lower the latency and raise the CPU time.
+- Delivery between local shards within a cycle. It is already faster than between servers, and a transaction waits for its slowest shard.
+- One Raft message per peer for all shards. They share a frame, and decoding them is under 1% of the profile.
