@@ -1,6 +1,7 @@
 package lockstep.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +29,26 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final int MIN_READ_BYTES = 2048;
   private static final int INITIAL_READ_BYTES = 16 * 1024;
 
+  /** Allocates each read's buffer, or takes the loop's once no handler keeps a part of a read. */
+  private static final class ReadAllocator extends AdaptiveRecvByteBufAllocator {
+    @Nullable ReusedBuffer reusedBuffer;
+
+    ReadAllocator() {
+      super(MIN_READ_BYTES, INITIAL_READ_BYTES, NettyEventLoop.MAX_READ_BYTES);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Netty's NIO transport needs no ExtendedHandle.
+    public Handle newHandle() {
+      return new DelegatingHandle(super.newHandle()) {
+        @Override
+        public ByteBuf allocate(ByteBufAllocator allocator) {
+          return reusedBuffer == null ? super.allocate(allocator) : reusedBuffer.acquireBuffer();
+        }
+      };
+    }
+  }
+
   private final Channel channel;
   private final NettyEventLoop loop;
   private final ConnectionHandler handler;
@@ -38,8 +59,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
 
   private volatile @Nullable String peerPrincipal;
-  private final Runnable flushTask = this::flush;
-  private boolean isFlushQueued;
 
   /** A write that fails takes the socket's error, after which a read finds a normal end. */
   private @Nullable String writeFailure;
@@ -60,17 +79,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     // After a failed write, the frames that the peer sent before it closed are still to be read.
     channel.config().setAutoClose(false);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(
-                    MIN_READ_BYTES, INITIAL_READ_BYTES, NettyEventLoop.MAX_READ_BYTES)
-                .maxMessagesPerRead(4));
+    channel.config().setRecvByteBufAllocator(new ReadAllocator().maxMessagesPerRead(4));
   }
 
   /** Opens the connection, after a TLS handshake if there are {@code credentials}. */
   void start(@Nullable TlsCredentials credentials, boolean isAccepted) {
     if (credentials == null) {
+      channel.config().<ReadAllocator>getRecvByteBufAllocator().reusedBuffer = loop.readBuffer;
       open(null);
     } else {
       TlsPeerVerifier.startHandshake(channel, this, loop, credentials, isAccepted);
@@ -103,10 +118,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed() || loop.getExecutor().isShutdown()) {
       return;
     }
-    ByteBuf buffer = channel.alloc().directBuffer(FrameDecoder.HEADER_BYTES + length);
+    boolean isOnLoop = loop.isCurrentThread();
+    int frameBytes = FrameDecoder.HEADER_BYTES + length;
+    // A socket that is backed up would keep the whole reused buffer for each frame.
+    ByteBuf buffer =
+        isOnLoop && frameBytes <= loop.writeBuffer.capacity && queuedBytes.get() == 0
+            ? loop.writeBuffer.acquireBuffer()
+            : channel.alloc().directBuffer(frameBytes);
     buffer.writeInt(length).writeBytes(frame, 0, length);
     queuedBytes.addAndGet(length);
-    if (loop.isCurrentThread()) {
+    if (isOnLoop) {
       writeFrame(buffer, length);
       return;
     }
@@ -117,14 +138,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  /** The frames of one cycle, which may come from several loops, share a system call. */
+  /** Writes at once, because each sender has already packed a cycle's messages into its frame. */
   private void writeFrame(ByteBuf buffer, int length) {
-    if (!isFlushQueued) {
-      isFlushQueued = true;
-      loop.executeAtEndOfCycle(flushTask);
-    }
     channel
-        .write(buffer)
+        .writeAndFlush(buffer)
         .addListener(
             write -> {
               queuedBytes.addAndGet(-length);
@@ -136,11 +153,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 close(describeFailure(write.cause()));
               }
             });
-  }
-
-  private void flush() {
-    isFlushQueued = false;
-    channel.flush();
   }
 
   @Override

@@ -17,6 +17,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
+  /** A larger frame costs more to copy than to allocate. */
+  private static final int MAX_REUSED_WRITE_BYTES = 32 * 1024;
+
+  final ReusedBuffer readBuffer = new ReusedBuffer(MAX_READ_BYTES);
+  final ReusedBuffer writeBuffer = new ReusedBuffer(MAX_REUSED_WRITE_BYTES);
   private final CycleExecutor executor;
   private final Consumer<Throwable> failureHandler;
   private final byte[] frameBuffer = new byte[MAX_READ_BYTES];

@@ -230,6 +230,33 @@ class NettyNetworkTest {
   }
 
   @Test
+  void framesThatWaitForASocketSurviveTheFramesOfAnotherConnection() throws Exception {
+    Connection stalled = connect(0).awaitOpen();
+    RecordingHandler stalledServer = fixture.awaitAccepted();
+    stalledServer.awaitOpen().setReadingPaused(true);
+    Connection other = connect(0).awaitOpen();
+    List<byte[]> expected = new ArrayList<>();
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    fixture.clientLoop.execute(
+        () -> {
+          Random random = new Random(1);
+          while (stalled.getQueuedBytes() < 100_000) {
+            byte[] frame = new byte[10_000];
+            random.nextBytes(frame);
+            expected.add(frame);
+            stalled.send(frame, frame.length);
+            other.send(new byte[frame.length], frame.length);
+          }
+          sent.complete(null);
+        });
+    sent.get();
+    stalledServer.awaitOpen().setReadingPaused(false);
+    for (byte[] frame : expected) {
+      assertThat(Arrays.equals(stalledServer.awaitFrame(), frame)).isTrue();
+    }
+  }
+
+  @Test
   void reportsATaskThatThrowsAndRunsTheNext() throws Exception {
     Error failure = new StackOverflowError();
     Runnable task =

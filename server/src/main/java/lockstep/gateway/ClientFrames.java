@@ -9,7 +9,7 @@ import lockstep.wire.WireWriter;
 
 /** Packs the messages for one client into frames. */
 final class ClientFrames {
-  /** Bounds the buffer of each client. The frames of one cycle still share a system call. */
+  /** Bounds the buffer of each client. */
   private static final int MAX_BUFFERED_BYTES = 16 * 1024;
 
   /** Bytes beyond the socket's own buffer from which the client counts as reading too slowly. */
