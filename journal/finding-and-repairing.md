@@ -43,7 +43,7 @@ It used three server processes with TLS.
 |---|---|
 | A hung handler, before and after a SIGKILL of its shard's leader | One command names the value, the client and the age, which fell by 0.6 s |
 | Six producers, half of them in transactions, with 863 changes of the buffer's size and that kill | All 4,323 values arrived once and in order |
-| 201 listings during seeks, trims and new subscriptions, with values up to 1.5 MB | No gap and no reordering |
+| 332 listings during seeks, trims, new subscriptions and a SIGKILL, with values up to 1.5 MB | No gap and no reordering |
 | Validators and a comparator that 0.3.0 stored, and that call `getName` of a handle | **After the upgrade every write to a validator's object failed with `NoSuchMethodError`** |
 
 The new return type of `getName` had been taken for a change of source code alone. But stored code is never recompiled, so the sandbox now links the old descriptor to `getObjectName`.
