@@ -141,3 +141,14 @@ While a replica moves inside a zone, that zone has two of four voters for up to 
 The test's disk takes 0 to 100 ms per sync. The simulator waits first and then syncs all that was appended, so a record waits only for the rest of one delay, and `SyncDelayMeter`
 samples that every 25 ms. Its median was mostly 25 ms, which is the limit itself, so the excess added up too slowly for the test's 2 s. It now reads 25 to 50 ms, and the server is slow after 1.3 s.
 Any change of the random draws can bring the failure back. On a real disk a record also waits for the next sync, so a simulated sync should take its batch before its delay.
+
+That would change every seed of the simulator, so the test has a fixed delay instead. The time until the server led no shard, for 8 seeds:
+
+| Delay of a sync, ms | Mean wait of a record, ms | Time, s |
+|---|---|---|
+| Random, 0 to 100 | 33 | 0.82 to 2.05 |
+| 50 | 25 | 3.3 to over 8 |
+| 67 | 33 | 0.71 to 0.94 |
+| 100 | 50 | 0.60 to 0.66 |
+
+It uses 67 ms, which has the mean wait of the random delay, and allows 1.2 s instead of 2 s.

@@ -56,6 +56,7 @@ public final class SimulatedDisk {
   private long nextIdentity = 1;
   private long logSyncCount;
   private long extraDelay;
+  private long fixedDelay;
   private long stallEndTime;
   private boolean isFull;
   private int syncsUntilFailure;
@@ -96,7 +97,7 @@ public final class SimulatedDisk {
 
   /** Returns how long the next storage task waits for the device. */
   public long drawLatency() {
-    long latency = scheduler.getRandom().nextLong(maxSyncLatency + extraDelay);
+    long latency = fixedDelay + scheduler.getRandom().nextLong(maxSyncLatency + extraDelay);
     if (latency > maxSyncLatency) {
       stallEndTime = Math.max(stallEndTime, scheduler.getTime() + latency);
     }
@@ -108,8 +109,14 @@ public final class SimulatedDisk {
     return scheduler.getTime() < stallEndTime;
   }
 
+  /** Adds a random delay of up to {@code nanos} to each storage task. */
   public void setExtraDelay(long nanos) {
     extraDelay = nanos;
+  }
+
+  /** Adds exactly {@code nanos} to each storage task. */
+  public void setFixedDelay(long nanos) {
+    fixedDelay = nanos;
   }
 
   /** While {@code isFull}, a write that extends a file stops at a random offset and fails. */

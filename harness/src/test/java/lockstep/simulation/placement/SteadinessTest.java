@@ -67,10 +67,11 @@ class SteadinessTest {
     assertThat(load.countLeaders(busyServer)).isZero();
   }
 
+  /** A record waits for half of a simulated sync on average, a third above the detector's limit. */
   @Test
   void evacuatesAServerWithASlowDisk() {
-    busyServer.getDisk().setExtraDelay(100 * MILLISECOND);
-    scheduler.runFor(2 * SECOND);
+    busyServer.getDisk().setFixedDelay(67 * MILLISECOND);
+    scheduler.runFor(1200 * MILLISECOND);
     assertThat(load.countLeaders(busyServer)).isZero();
   }
 
