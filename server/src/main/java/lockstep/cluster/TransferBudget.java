@@ -8,7 +8,8 @@ import java.util.Map;
 /**
  * What a node may send to replicas that lag: snapshots and old entries. It has two parts. Each
  * receiver gets few shards at a time, the least redundant first. All transfers share one rate,
- * which falls while they delay the node's commits. Thread-safe.
+ * which falls while they delay the node's commits. The subscriptions that lag share the rate of a
+ * second instance. Thread-safe.
  */
 public final class TransferBudget {
   /** The size of one message. Client traffic on the same connection waits behind it. */
@@ -37,6 +38,9 @@ public final class TransferBudget {
   /** Unused budget that is kept, so that the time to read a chunk does not lower the rate. */
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(4).toNanos();
 
+  /** About the commit latency under a moderate load. An idle node's own would allow too little. */
+  private static final double MIN_CATCH_UP_BASELINE_NANOS = 4e6;
+
   private record Key(int shard, int nodeId) {}
 
   private static final class Request {
@@ -48,6 +52,7 @@ public final class TransferBudget {
   /** In order of arrival. */
   private final Map<Key, Request> requests = new LinkedHashMap<>();
 
+  private final double minBaselineNanos;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double baselineLatencyNanos;
   private long nextSendNanos;
@@ -56,7 +61,17 @@ public final class TransferBudget {
   private boolean wasCongested;
 
   public TransferBudget(long nowNanos) {
+    this(0, nowNanos);
+  }
+
+  private TransferBudget(double minBaselineNanos, long nowNanos) {
+    this.minBaselineNanos = minBaselineNanos;
     nextSendNanos = nowNanos;
+  }
+
+  /** Returns a budget for the values that subscriptions read from the files of topics. */
+  public static TransferBudget createForCatchUp(long nowNanos) {
+    return new TransferBudget(MIN_CATCH_UP_BASELINE_NANOS, nowNanos);
   }
 
   /**
@@ -89,7 +104,7 @@ public final class TransferBudget {
   /**
    * Charges {@code bytes}, and returns how long to wait before sending them.
    *
-   * @param isCongested whether their connection is backed up
+   * @param isCongested whether their connection or their loop is backed up
    */
   public synchronized long reserveBytes(long bytes, boolean isCongested, long nowNanos) {
     long delayNanos = Math.max(-MAX_CREDIT_NANOS, nextSendNanos - nowNanos);
@@ -106,7 +121,9 @@ public final class TransferBudget {
       baselineLatencyNanos += BASELINE_SMOOTHING * (commitLatencyNanos - baselineLatencyNanos);
       bytesPerSecond = Math.min(bytesPerSecond, INITIAL_BYTES_PER_SECOND);
     } else if (wasCongested
-        || commitLatencyNanos > TOLERATED_LATENCY_FACTOR * baselineLatencyNanos + TOLERATED_NANOS) {
+        || commitLatencyNanos
+            > TOLERATED_LATENCY_FACTOR * Math.max(minBaselineNanos, baselineLatencyNanos)
+                + TOLERATED_NANOS) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, DECREASE_FACTOR * bytesPerSecond);
     } else if (wasRateLimiting) {
       bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, INCREASE_FACTOR * bytesPerSecond);

@@ -116,6 +116,7 @@ public final class ControlPlane implements PeerEvents {
     balancer.handleTick(syncDelay.sampleDelay(), isRoundDue);
     if (isRoundDue) {
       services.transferBudget().adjustRate(computeCommitLatencyNanos());
+      services.catchUpBudget().adjustRate(computeCommitLatencyNanos());
     }
 
     loop.schedule(services.timeouts().getControlTickNanos(), this::handleTick);

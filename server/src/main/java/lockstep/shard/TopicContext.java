@@ -19,6 +19,12 @@ public interface TopicContext {
    */
   void readBlocks(Feed.Range range, Consumer<List<TopicBlock>> onRead);
 
+  /**
+   * Charges {@code bytes} to the node's rate for subscriptions that catch up, and runs {@code
+   * onAllowed} on the loop, outside any input, when more may follow.
+   */
+  void paceCatchUp(long bytes, Runnable onAllowed);
+
   /** Returns how close a node with a replica of {@code shard} is to its budget, or null if far. */
   @Nullable TopicPressure findPressure(int shard);
 }

@@ -11,7 +11,7 @@ class TransferBudgetTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long ROUND_NANOS = 250 * MILLISECOND;
 
-  private final TransferBudget budget = new TransferBudget(0);
+  private TransferBudget budget = new TransferBudget(0);
   private long nowNanos;
 
   /** Polls for shards 0 to 4, of which shard 4 is the least redundant, unless they are finished. */
@@ -51,6 +51,15 @@ class TransferBudgetTest {
     assertThat(budget.tryAcquireSlot(3, 2, 2, nowNanos)).isTrue();
     nowNanos += TransferBudget.MAX_SLOT_NANOS;
     assertThat(findAdmittedShards()).containsExactly(0, 1, 2, 4);
+  }
+
+  @Test
+  void aCatchUpSpeedsUpOnAnIdleNodeAndSlowsDownWhenCommitsAreDelayed() {
+    budget = TransferBudget.createForCatchUp(0);
+    IntStream.range(0, 50).forEach(round -> budget.adjustRate(MILLISECOND / 2));
+    assertThat(sendForRounds(20, 8 * MILLISECOND, false)).isGreaterThan(200 << 20);
+    assertThat(sendForRounds(10, 12 * MILLISECOND, false))
+        .isCloseTo(TransferBudget.MIN_BYTES_PER_SECOND, withinPercentage(5));
   }
 
   @Test

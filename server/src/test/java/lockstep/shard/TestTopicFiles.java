@@ -23,6 +23,11 @@ final class TestTopicFiles implements TopicContext {
   private final ArrayDeque<Runnable> reads = new ArrayDeque<>();
   @Nullable TopicPressure pressure;
 
+  /** While this is set, each pause of a catch-up lasts until the test runs its task. */
+  boolean isCatchUpRateExhausted;
+
+  final ArrayDeque<Runnable> pauseEnds = new ArrayDeque<>();
+
   TestTopicFiles(ShardFixture fixture, Supplier<List<TopicBlock>> blockSource) {
     this.fixture = fixture;
     this.blockSource = blockSource;
@@ -62,6 +67,11 @@ final class TestTopicFiles implements TopicContext {
           }
           onRead.accept(found);
         });
+  }
+
+  @Override
+  public void paceCatchUp(long bytes, Runnable onAllowed) {
+    (isCatchUpRateExhausted ? pauseEnds : reads).add(onAllowed);
   }
 
   @Override

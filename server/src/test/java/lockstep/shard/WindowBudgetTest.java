@@ -110,6 +110,43 @@ class WindowBudgetTest {
   }
 
   @Test
+  void aCatchUpWaitsForItsRateButAPollDoesNot() {
+    putOnEachPartition();
+    shard.topicFiles.isCatchUpRateExhausted = true;
+    List<ObjectName> feeds = subscribe("reader", TopicRequest.EARLIEST);
+    feeds.subList(1, PARTITION_COUNT).forEach(feed -> client.demand(feed, 1));
+    for (int index = 0; index < 3; index++) {
+      settle();
+      client.call(new Operation.Ack(client.deliveries.get(index).id()));
+      fixture.advanceTime(Duration.ofSeconds(1));
+      settle();
+      assertThat(client.deliveries).hasSize(index + 1);
+      shard.topicFiles.pauseEnds.remove().run();
+    }
+    settle();
+
+    assertThat(poll(feeds.get(0))).isInstanceOf(Result.Taken.class);
+    assertThat(shard.topicFiles.pauseEnds).hasSize(1);
+  }
+
+  @Test
+  void readsThatDoNotReduceTheLagAreNotPaced() {
+    putOnEachPartition();
+    putOnEachPartition();
+    client.demand(subscribe("reader", TopicRequest.EARLIEST).get(0), 10);
+    settle();
+    shard.topicFiles.isCatchUpRateExhausted = true;
+    for (int index = 0; index < 5; index++) {
+      putOnEachPartition();
+      client.call(new Operation.Ack(client.deliveries.get(index).id()));
+      settle();
+    }
+
+    assertThat(client.deliveries).hasSize(6);
+    assertThat(shard.topicFiles.pauseEnds).isEmpty();
+  }
+
+  @Test
   void aCurrentSubscriptionHoldsOnlyTheBudget() {
     subscribe("reader", TopicRequest.EARLIEST).forEach(feed -> client.demand(feed, 1));
     putOnEachPartition();

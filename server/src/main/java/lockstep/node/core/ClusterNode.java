@@ -87,6 +87,7 @@ public final class ClusterNode {
             storage.getUnchosenFiles(),
             admission,
             new TransferBudget(environment.controlLoop().nanoTime()),
+            TransferBudget.createForCatchUp(environment.controlLoop().nanoTime()),
             new LoadScheduler(
                 environment.backgroundExecutor(),
                 environment.coreCount(),

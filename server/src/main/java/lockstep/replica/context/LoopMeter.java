@@ -71,6 +71,11 @@ public final class LoopMeter {
     return nowNanos - lastDrainedNanos > BACKLOG_TICK_COUNT * tickNanos;
   }
 
+  /** Returns whether the loop has a backlog, or waits for a CPU for half of its time. */
+  public boolean isOverloaded() {
+    return hasBacklog(clockNanos) || 2 * reading.delayNanos() > tickNanos;
+  }
+
   /** Returns the time spent on {@code shard} up to the last tick, with its part of shared work. */
   public long getBusyNanos(int shard) {
     return totalNanosByShard[shard];

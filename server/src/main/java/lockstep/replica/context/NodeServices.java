@@ -46,6 +46,7 @@ public record NodeServices(
     UnchosenFiles unchosenFiles,
     WriteAdmission admission,
     TransferBudget transferBudget,
+    TransferBudget catchUpBudget,
     LoadScheduler loads,
     Map<Integer, EntryId> quarantinedCommits) {
 

@@ -3,6 +3,7 @@ package lockstep.replica.topic;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lockstep.cluster.TransferBudget;
 import lockstep.memory.TopicPressure;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.shard.TopicContext;
@@ -23,6 +24,13 @@ public record LeaderTopicContext(
   public void readBlocks(Feed.Range range, Consumer<List<TopicBlock>> onRead) {
     blockCollector.run();
     segments.readBlocks(range, onRead);
+  }
+
+  @Override
+  public void paceCatchUp(long bytes, Runnable onAllowed) {
+    TransferBudget budget = context.getServices().catchUpBudget();
+    boolean isOverloaded = context.getMeter().isOverloaded();
+    context.schedule(1 + budget.reserveBytes(bytes, isOverloaded, context.nanoTime()), onAllowed);
   }
 
   @Override

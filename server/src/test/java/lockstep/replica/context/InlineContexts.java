@@ -99,6 +99,7 @@ public final class InlineContexts {
             null,
             null,
             null,
+            null,
             new LoadScheduler(serialLoadExecutor, 4, maxStateBytes),
             Map.of());
     EventLoop inlineLoop =

@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the windows of feeds filled while they have takers, within the {@link WindowBudget}. It
- * reads files off the loop, and logs the values that it has read.
+ * reads files off the loop, and logs the values that it has read. Reads that reduce a lag are
+ * paced, so that they delay no other work. Polls and seeks do not wait for that.
  */
 final class Feeder {
+  /** A smaller value is charged as this, because its delivery takes as much CPU time. */
+  private static final int MIN_CHARGED_BYTES = 128;
+
   /** A poll that found its window empty, although the partition has further values. */
   private final class WaitingPoll extends RunningRequest {
     final ObjectName feed;
@@ -53,6 +57,9 @@ final class Feeder {
     /** Whether a turn is scheduled, or its read is under way. */
     boolean isRunning;
 
+    /** Whether it waits for the node's catch-up rate to allow another refill. */
+    boolean isPaused;
+
     @Nullable ObjectName readingFeed;
 
     RefillQueue(ObjectName subscription) {
@@ -66,6 +73,9 @@ final class Feeder {
   private final Map<ObjectName, Set<WaitingPoll>> pollsByFeed = new HashMap<>();
   private final Map<ObjectName, RefillQueue> queuesBySubscription = new HashMap<>();
 
+  /** For each feed, the count of its unfed values after its last read. */
+  private final Map<ObjectName, Long> unfedCountsByFeed = new HashMap<>();
+
   Feeder(Term term, TopicTable table) {
     this.term = term;
     this.table = table;
@@ -77,6 +87,7 @@ final class Feeder {
    * budget another subscription had used.
    */
   void checkAllFeeds() {
+    unfedCountsByFeed.keySet().removeIf(name -> table.findFeed(name) == null);
     for (Partition partition : table.getPartitions()) {
       partition.getFeeds().forEach(feed -> checkFeed(feed.getName()));
     }
@@ -97,7 +108,13 @@ final class Feeder {
       queuesBySubscription.computeIfAbsent(subscription, RefillQueue::new).feeds.add(name);
     }
     RefillQueue queue = queuesBySubscription.get(subscription);
-    if (queue != null && !queue.isRunning) {
+    if (queue != null) {
+      startTurns(queue);
+    }
+  }
+
+  private void startTurns(RefillQueue queue) {
+    if (!queue.isRunning) {
       queue.isRunning = true;
       term.scheduleTask(() -> runTurns(queue));
     }
@@ -136,7 +153,7 @@ final class Feeder {
 
   /** Serves the feeds of {@code queue} that the budget admits, until one needs a read. */
   private void runTurns(RefillQueue queue) {
-    boolean isOverBudget = false;
+    boolean isOverBudget = queue.isPaused;
     boolean hasRefilled = false;
     for (ObjectName name : List.copyOf(queue.feeds)) {
       Feed feed = table.findFeed(name);
@@ -162,7 +179,7 @@ final class Feeder {
       checkFeed(name);
       hasRefilled = true;
     }
-    if (queue.feeds.isEmpty()) {
+    if (queue.feeds.isEmpty() && !queue.isPaused) {
       queuesBySubscription.remove(queue.subscription);
     } else if (hasRefilled || !isOverBudget) {
       term.scheduleTask(() -> runTurns(queue));
@@ -196,11 +213,38 @@ final class Feeder {
       queue.feeds.remove(feed.getName());
     } else {
       if (isCurrent) {
-        term.appendCommand(new Command.ChangeTopic(feed.createRefill(blocks)));
+        refillFromFile(queue, feed, feed.createRefill(blocks));
       }
       resumePolls(feed.getName());
       checkFeed(feed.getName());
     }
     term.scheduleTask(() -> runTurns(queue));
+  }
+
+  /**
+   * As many values as were put since the feed's last read are not charged. Otherwise producers that
+   * exceed the catch-up rate would leave the subscription further and further behind.
+   */
+  private void refillFromFile(RefillQueue queue, Feed feed, TopicCommand.FeedFromFile refill) {
+    long unfedCount = feed.countUnfedValues();
+    long putCount = unfedCount - unfedCountsByFeed.getOrDefault(feed.getName(), unfedCount);
+    term.appendCommand(new Command.ChangeTopic(refill));
+    unfedCountsByFeed.put(feed.getName(), feed.countUnfedValues());
+    long chargedBytes =
+        refill.values().stream()
+            .skip(Math.max(0, putCount))
+            .mapToLong(value -> Math.max(MIN_CHARGED_BYTES, value.length))
+            .sum();
+    if (chargedBytes > 0 && !queue.isPaused) {
+      queue.isPaused = true;
+      term.context
+          .getTopicContext()
+          .paceCatchUp(chargedBytes, () -> term.executeInput(() -> endPause(queue)));
+    }
+  }
+
+  private void endPause(RefillQueue queue) {
+    queue.isPaused = false;
+    startTurns(queue);
   }
 }
