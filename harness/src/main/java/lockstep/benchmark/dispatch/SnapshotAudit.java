@@ -9,7 +9,6 @@ import lockstep.benchmark.workload.Violations;
 import lockstep.client.LockstepClient;
 import lockstep.client.Snapshot;
 import lockstep.handle.LockstepException;
-import lockstep.handle.RefHandle;
 import lockstep.handle.ReferenceHandle;
 
 /** Scans all objects of the job in snapshots while it runs, and checks the depots' total stock. */
@@ -17,6 +16,7 @@ final class SnapshotAudit {
   private final RunContext context;
   private final DispatchSettings settings;
   private final long intervalMicros;
+  private final String depotPrefix;
   private final Violations violations = new Violations();
   private long scannedCount;
   private long failedCount;
@@ -28,6 +28,7 @@ final class SnapshotAudit {
     this.context = context;
     this.settings = settings;
     this.intervalMicros = intervalMicros;
+    depotPrefix = context.prefix() + "depot/";
   }
 
   /** Takes the first snapshot at the start of the measured interval, and none after its end. */
@@ -65,7 +66,7 @@ final class SnapshotAudit {
       maxOpenMicros = Math.max(maxOpenMicros, openMicros - startMicros);
       for (Map.Entry<ReferenceHandle<Object>, Object> entry : snapshot.scan(context.prefix())) {
         objectCount++;
-        if (entry.getKey() instanceof RefHandle && entry.getValue() instanceof Map<?, ?> stock) {
+        if (isCurrentDepot(entry.getKey().getName()) && entry.getValue() instanceof Map<?, ?> stock) {
           depotCount++;
           for (Object quantity : stock.values()) {
             excessStock += (Long) quantity - DispatchPlan.INITIAL_STOCK;
@@ -81,6 +82,12 @@ final class SnapshotAudit {
           "snapshot %d has %d of %d depots, whose total stock is off by %d",
           scannedCount, depotCount, settings.depotCount(), excessStock);
     }
+  }
+
+  /** An earlier run with the same prefix may have left further depots. */
+  private boolean isCurrentDepot(String name) {
+    return name.startsWith(depotPrefix)
+        && Long.parseLong(name.substring(depotPrefix.length())) < settings.depotCount();
   }
 
   Map<String, Number> getCounts() {
