@@ -184,7 +184,7 @@
 (defn open-backup
   "As `snapshot`, for the atoms and refs in a file from `lockstep backup`. The handles are the live ones
   of `client`. It does not expire, and contacts no server. It needs the library
-  lockstep/lockstep-server on the class path."
+  lockstep/lockstep-server, unless the class path is from `lockstep classpath`."
   ^Snapshot [client path]
   (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
   (check-argument (path? path) "the path of a backup file" path)

@@ -192,7 +192,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
 
   /**
    * Returns the atoms and refs of a file from {@code lockstep backup}, with this client's handles.
-   * It contacts no server, and needs the library {@code lockstep-server} on the class path.
+   * It contacts no server, and needs the library {@code lockstep-server}, unless the class path is
+   * from {@code lockstep classpath}.
    *
    * @throws IOException if the file is missing, damaged or from a later release
    */

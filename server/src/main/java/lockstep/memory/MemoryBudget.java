@@ -31,9 +31,9 @@ public final class MemoryBudget {
     /** Direct buffers that sockets have not accepted yet. They are outside the heap. */
     SOCKET_BUFFERS(10),
     /** Watch events that wait for a slow client. */
-    WATCH_EVENTS(4),
+    WATCH_EVENTS(3),
     /** What the open snapshots of clients keep of the shards that the server leads. */
-    SNAPSHOTS(4),
+    SNAPSHOTS(1),
     /** Loaded bundles with their decoded constants. */
     CODE(8),
     /** The same for the bundles of the comparators in stored values. */

@@ -354,7 +354,7 @@ class CutTest {
   void excessEndsEveryCutThatCausesItInOneTick() {
     homeClient.append("x".repeat(500_000), key);
     fixture.settle();
-    MemoryBudget memory = new MemoryBudget(100 << 20, 1 << 20);
+    MemoryBudget memory = new MemoryBudget(400 << 20, 1 << 20);
     fixture.shards.get(HOME).memory = memory;
     fixture.failOver(HOME);
     for (int count = 0; count < 20; count++) {

@@ -56,8 +56,8 @@ public record RequestFailure(
     String message =
         "shard "
             + shard
-            + " no longer has the snapshot: it has expired, its server needed the memory, or the"
-            + " shard's leader has restarted or is a new replica; take a new snapshot";
+            + " no longer has the snapshot: it has expired, a server has evicted it at a limit,"
+            + " or a shard's leader has restarted or is a new replica; take a new snapshot";
     return new RequestFailure(Kind.SNAPSHOT_LOST, message, null);
   }
 

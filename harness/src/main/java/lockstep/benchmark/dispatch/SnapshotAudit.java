@@ -66,7 +66,8 @@ final class SnapshotAudit {
       maxOpenMicros = Math.max(maxOpenMicros, openMicros - startMicros);
       for (Map.Entry<ReferenceHandle<Object>, Object> entry : snapshot.scan(context.prefix())) {
         objectCount++;
-        if (isCurrentDepot(entry.getKey().getName()) && entry.getValue() instanceof Map<?, ?> stock) {
+        if (isCurrentDepot(entry.getKey().getName())
+            && entry.getValue() instanceof Map<?, ?> stock) {
           depotCount++;
           for (Object quantity : stock.values()) {
             excessStock += (Long) quantity - DispatchPlan.INITIAL_STOCK;
