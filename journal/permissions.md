@@ -43,3 +43,38 @@ Without a policy a check is a test of one flag, and no message is added. That wa
 
 A new quota must count the present objects. One pass took about 50 ms for 125,000 objects and 250 ms for a million, on every shard at once.
 In logged steps, one per tick, the longest took 11 ms and 27 ms.
+
+## An independent test
+
+A model that wrote none of the code tested it on 3 server processes with 16 shards, TLS and two clients' credentials, through the Clojure API and the command line.
+
+| Check | Result |
+|---|---|
+| About 70 calls without a grant, and 24 with only `write,put` or only `manage` | None returned a protected value or put one in an error or a log, and the objects were unchanged |
+| Reads, runs of asynchronous swaps, transactions, watches and a consumer, across 4 grants and 4 revocations. A server was killed or frozen during each revocation | All 7,768 calls between a revocation's return and the next grant were denied, and no later value reached a watch or the consumer. No call after a grant was denied. The owner got no error |
+| Restart of all servers, a rebuild, `force` of all shards, and a restore to 5 shards | The grants held. All 291 reads of a revoked client around the `force` were denied |
+
+It fixed four gaps. Each has a test that failed before.
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| A forced shard enforced its older policy until its first exchange, and one that restarted empty had none | It serves no principal until it has seen a confirmed copy, or all copies | `force` carries the newest policy: it cannot read the uncommitted end of a survivor's log, and shards that only stop waiting for absent voters get no new state |
+| A task whose write a quota refused used an attempt, and became a dead letter | Such a refusal is marked as a shortage, as is that of a full disk or heap, and a consumer postpones the value | Admitting every transaction that acknowledges: a worker that also puts its own tasks would have no quota |
+| Parked puts counted for nothing, up to 32 MiB per session and shard | Their channel counts them | |
+| The code of validators counted for nothing, up to 8 MiB each | Each bundle counts once per quota and shard | Counting it per object, which multiplies one bundle by millions of atoms |
+
+### Overshoot
+
+Sixteen threads wrote as fast as they could, and the parked puts came from one thread. Servers and clients shared 3 cores, so the rate was only 4 to 70 MiB/s, and a faster cluster exceeds a quota by more.
+Each row is one run. The other team got no error in any.
+
+| Writes | Quota | Usage at the end, of the quota |
+|---|---|---|
+| Puts of 1 KiB | 16 MiB | 101% |
+| Puts of 64 KiB | 16 MiB; 128 MiB | 123%; 101% |
+| Puts of 1 MiB | 16 MiB; 256 MiB | 169%; 104% |
+| New atoms of 64 KiB, 128 at a time | 16 MiB | 151% |
+| Puts of 64 KiB on a topic | 16 MiB | 117% |
+| Parked puts of 64 KiB | 16 MiB | 104% |
+
+The excess was at most 11 MiB, and did not grow with the quota. A run with only the first JIT compiler, in which TLS starved the servers, gave 160% for the parked puts.

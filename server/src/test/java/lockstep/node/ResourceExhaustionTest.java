@@ -1,6 +1,7 @@
 package lockstep.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clojure.java.api.Clojure;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import lockstep.handle.ChannelHandle;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.RefHandle;
+import lockstep.handle.ShortageException;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -355,6 +357,9 @@ class ResourceExhaustionTest {
       assertThat(atoms).hasSizeGreaterThan(10);
       prolongShortage.accept((long) atoms.size() * LARGE_VALUE.length());
       assertThat(findRefusal(() -> client.atom("small").create(1L))).contains(expectedMessage);
+      // A consumer delays a value whose handler throws this class.
+      assertThatThrownBy(() -> client.atom("small").create(1L))
+          .isInstanceOf(ShortageException.class);
       assertThat(findRefusal(() -> tasks.offer(3L))).contains(expectedMessage);
       assertThat(findRefusal(() -> laterTasks.putInTransaction(0L))).contains(expectedMessage);
       List<CompletableFuture<Boolean>> puts =
