@@ -65,7 +65,7 @@ final class ServerCommand implements Callable<Integer> {
         Server.start(
             configuration, SandboxEvaluator.startInitialization(), ServerCommand::haltProcess);
     // The hook only saves time: the server is built to be killed at any moment.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "lockstep-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "lockstep-exit"));
     try (server) {
       if (exitsOnStdinClose) {
         System.in.transferTo(OutputStream.nullOutputStream());
@@ -76,12 +76,16 @@ final class ServerCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Closes the connections too: an exiting JVM leaves them open and silent for about 300 ms. */
   private static void stopServer(Server server) {
-    try (server) {
-      server.handOverShards();
-    } catch (IOException failure) {
-      LoggerFactory.getLogger(Server.class).warn("The server did not close cleanly", failure);
+    try {
+      if (!server.tryShutDown(Server.SHUTDOWN_TIMEOUT)) {
+        LoggerFactory.getLogger(Server.class)
+            .warn(
+                "The server has not closed within {} s, as when its disk hangs; exiting anyway",
+                Server.SHUTDOWN_TIMEOUT.toSeconds());
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

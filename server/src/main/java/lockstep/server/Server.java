@@ -35,7 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class Server implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
 
-  /** With {@link #HAND_OVER_TIMEOUT}, below the 30 s that Kubernetes allows by default. */
+  /** Below the 30 s that Kubernetes allows by default. */
+  public static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(29);
+
+  /** With {@link #HAND_OVER_TIMEOUT}, below {@link #SHUTDOWN_TIMEOUT}. */
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(24);
 
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
@@ -195,6 +198,27 @@ public final class Server implements Closeable {
     node.startShutdown();
     waitBeforeStop(
         "the hand-over", HAND_OVER_TIMEOUT, node::hasShardToHandOver, "it still leads shards");
+  }
+
+  /**
+   * Runs {@link #handOverShards} and {@link #close}, and returns whether they have ended within
+   * {@code timeout}. They continue on a daemon thread otherwise, as when the disk hangs.
+   */
+  public boolean tryShutDown(Duration timeout) throws InterruptedException {
+    Thread thread = new Thread(this::shutDown, "lockstep-shutdown");
+    thread.setDaemon(true);
+    thread.start();
+    thread.join(timeout.toMillis());
+    return !thread.isAlive();
+  }
+
+  /** Closes the connections too: an exiting JVM leaves them open and silent for about 300 ms. */
+  private void shutDown() {
+    try (Server server = this) {
+      server.handOverShards();
+    } catch (IOException failure) {
+      LOGGER.warn("The server did not close cleanly", failure);
+    }
   }
 
   private static void waitBeforeStop(
