@@ -56,6 +56,11 @@ One server on 4 cores, and the producers and one worker process on 4 more:
 | Thread limit | Futures, 4,096 in flight | 71,200 | 42 | 47 |
 | Thread limit | Futures, 64,000 in flight | 30,300 | 81 | 122 |
 | And `StartLimit` | | 80,300 | 42 | 44 |
+| Chosen thread limit, at a busier time | Blocking, 8,192 in flight | 18,900 | 148 | 74 |
+| None | Virtual threads on JDK 25, 4,096 in flight | 50,200 | 53 | 55 |
+| Chosen thread limit, with later servers | | 71,700 | 46 | 49 |
+
+In its one blocking run the chosen limit has the ratio of client to server time that no limit has. Its gain is therefore shown only by the test program.
 
 ## What gained nothing
 
@@ -65,6 +70,9 @@ Another way to block is no cheaper. With bursts of 32 at 50,000 wake-ups a secon
 |---|---|---|---|---|
 | 100 | 17.7 | 18.8 | 21.0 | 21.5 |
 | 1,000 | 23.0 | 22.6 | 24.5 | 24.1 |
+
+Longer cycles of the I/O thread, up to 4 ms and 256 events instead of 1 ms and 64, saved few packets with 100 clients: 0.64 sent per task against 0.73,
+at 141 µs against 134.
 
 Making each waiting handler smaller was not built. The duplicate payload and the spare capacity of a call's lists are about an eighth of what it retains.
 The rest of a worker's profile is flat: finding a call's bundle and settings, which a cache per function class would save, is under 3%.
