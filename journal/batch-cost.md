@@ -23,6 +23,19 @@ It takes 19 to 25 µs per task, where the same code takes about 43 on real serve
 
 Two further runs of all changes gave 7% and, in the other order, 1%. So the gain is about 1 to 2 µs of this benchmark. Transfers through a hub took 13.0 µs before and after.
 
+## Beside the peers
+
+`bin/peers --best --rounds 1 --native-warmup-s 5 --duration-s 6` on 5d57b8f4, on an idle AMD EPYC of 32 cores without steal time. All audits passed, and all three rows miss their aims.
+
+| Row | Lockstep, per second | Server µs | Best peer | Ratio | Aim |
+|---|---|---|---|---|---|
+| Hub, three runs | 114,579; 88,693; 99,797 | 29; 37; 34 | 154,709; 121,346; 129,963 | 0.74; 0.73; 0.77 | 1 |
+| Hot counter, one run | 439,885 | 5.3 | 488,293 | 0.90 | 1 |
+| Zipf keys, one run | 388,177 | 16.9 | 184,086 | 2.11 | 3 |
+
+The hub uses 3.3 of 12 cores, so its leader's one thread is the probable limit. In a profile on another machine a third of that thread ran the function and its validators,
+a quarter admitted transactions and proposed their ranks, and a sixth executed them. PostgreSQL applies one net change per batch, and checks no single transfer.
+
 ## A name that the client cannot predict
 
 It cost a second run and a second round of proposals, in which every participant withdraws and grants again. Leaders once remembered such names, and [that failed](key-routing.md).

@@ -141,6 +141,17 @@
         (run! run-trial names)
         (is (expected-hit-count? (transduce (map deref) + counters)))))))
 
+(deftest a-call-that-first-runs-on-guesses-takes-effect-once
+  ;; Most pairs of accounts are on two shards, and every call computes a further name.
+  (let [accounts (mapv (fn [_] (create-atom 0)) (range 8))
+        names (vec (repeatedly 2 generate-name))
+        counters (mapv #(ls/atom client % 0) names)]
+    (doseq [[from to] (take 600 (cycle (partition 2 accounts)))]
+      (ls/dosync (swap! from dec) (swap! to inc) (count-hit! (rand-nth names))))
+    (is (= (take 8 (cycle [-150 150])) (map deref accounts)))
+    (is (= 600 (transduce (map deref) + counters)))
+    (is (expected-hit-count? @(first counters)))))
+
 (deftest a-branch-that-discovers-a-delivery-keeps-its-probability
   (doseq [flip [#(< (rand) 0.5) flip-clock]
           :let [channel (lsa/chan client (generate-name) 600)

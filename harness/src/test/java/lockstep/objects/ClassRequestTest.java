@@ -107,6 +107,44 @@ class ClassRequestTest {
   }
 
   @Test
+  void resubmissionRepeatsTheClockReadingsOfTheRunThatRequestedTheClass() {
+    Object label =
+        Clojure.var("clojure.core/load-string")
+            .invoke(
+                """
+                (ns lockstep.objects.class-request)
+                (defrecord Label [text] Object (toString [_] text))
+                (->Label "a")
+                """);
+    AtomHandle<Object> first = client.atom("first-label");
+    AtomHandle<Object> second = client.atom("second-label");
+    AtomHandle<Object> marker = client.atom("marker");
+    first.create(label);
+    second.create(label);
+    marker.create(0L);
+    List<Supplier<CompletableFuture<?>>> calls =
+        List.of(
+            () -> first.updateAsync(ClassRequestTest::readClockAroundToString),
+            () ->
+                client.transactAsync(
+                    () -> second.update(ClassRequestTest::readClockAroundToString)));
+    for (Supplier<CompletableFuture<?>> call : calls) {
+      // The session runs the marker's update between the two submissions of the call.
+      List<CompletableFuture<Object>> markerNanos = new ArrayList<>();
+      List<?> readings =
+          (List<?>)
+              changeAfterCall(
+                  call, () -> markerNanos.add(marker.updateAsync(value -> System.nanoTime())));
+      assertThat((Long) markerNanos.get(0).join())
+          .isBetween((Long) readings.get(0), (Long) readings.get(2));
+    }
+  }
+
+  private static Object readClockAroundToString(Object value) {
+    return List.of(System.nanoTime(), value.toString(), System.nanoTime());
+  }
+
+  @Test
   void updateKeepsTheRootsOfItsVars() {
     AtomHandle<Object> atom = createAtom("var");
     Var variable = RT.var("lockstep.objects.class-request", "rate", 1L);
