@@ -30,6 +30,32 @@ So each of the 16 loops had a turn in every cycle, and each sync added more. Two
 A build with temporary switches changed its variant every 1 to 2 s within one run, so all variants share the JVM's state and the host's load. Each figure is the median of
 three or four such windows. CPU time leaves out compilation. The p99 is the median of those of 200 ms, so it leaves out most pauses.
 
+| 30,000 tasks a second, 400 clients, the EPYC with no steal time | Server µs | p50 ms | p99 ms | Per ms: network turns; shard turns; wake-ups |
+|---|---|---|---|---|
+| Every follower gets each entry at once, and a sync wakes each loop | 233 | 25.3 | 32 | 2.0; 41; 7.9 |
+| A sync wakes no loop | 231 | 25.0 | 32 | 2.1; 24; 7.9 |
+| **Followers also take turns** | 227 | 24.9 | 31 | 2.1; 20; 7.8 |
+| Not chosen: output to peers leaves before the poll | 234 | 24.9 | 33 | 1.7; 22; 7.3 |
+| Not chosen: a free thread polls without waiting for running turns | 246 | 20.4 | 29 | 3.6; 27; 7.4 |
+| The last two, with a target of 0.2 ms | 265 | 21.4 | 36 | 2.8; 28; 10.3 |
+| Not chosen: a deadline of 0.1 ms plus three network turns, up to 1.1 ms, and a target of up to 0.7 ms | 192 | 28.5 | 35 | 1.7; 17; 3.6 |
+| Not chosen: the WAL on a thread of its own | 227 | 23.5 | 30 | 2.2; 21; 6.8 |
+| Clients' loops do not sleep, which costs them 47 µs | 228 | 25.7 | 35 | 1.8; 18; 7.6 |
+| Slices of 2 ms for clients' work | 227 | 25.1 | 32 | 2.1; 20; 7.8 |
+
+The whole run had a p99 of 39 ms. **Half the turns saved only 3%, which is near the noise, and both targets are missed: 130 µs and a p99 of 25 ms.** The first row still holds its
+acknowledgements, so it only approximates the old code. All rows have the lazy state of clients, which was not measured by itself: in two profiles, the ticks of clients fell from 4.0 to 1.1 µs per task.
+No row has the reused buffers. The longer cycle is the largest gain in CPU time, but raises the latency, and was not run through a failover.
+On saturated servers of 2 cores, with 7% steal time, it, the free poll, the chosen variant and the first row all gave 24,800 to 27,100 tasks a second.
+
+| On the same machine, pinned | Zipf keys per second; server µs | One task at a time: p50 ms; server ms |
+|---|---|---|
+| Deadline 0.7 ms and target 0.4 ms, as before | 324,000; 16.1 | 4.6; 4.7 |
+| **Proportional deadline** | 346,000; 19.0 | 5.2; 6.2 |
+| A free thread polls without waiting | 375,000; 17.0 | Not measured |
+
+One task at a time misses its 2 ms. A sync takes 0.36 ms there, and the code is barely compiled at 200 tasks a second. On a Xeon both deadlines gave 2.8 to 2.9 ms.
+
 | Hot counter, 1,024 in flight, 11 shared cores of a Xeon | Per second | Server µs | Wake-ups per ms |
 |---|---|---|---|
 | Deadline 0.7 ms and target 0.4 ms, as before | 346,000 | 3.9 | 0.4 |
@@ -62,7 +88,8 @@ What remains is per task and per packet: each client has too few messages to sha
 
 ## Wrong guesses
 
-- The p99 was expected to be that of collections. It is 1.4 times the median in the typical 200 ms, which have no pause. A task crosses a server about 22 times, at 1.3 cycles each, and waits for about four syncs.
+- A follower's turn was expected to cost 20 µs, mostly in cache misses, and fewer turns to save a tenth. The turns after a sync cost a few µs each. CPU time follows the wake-ups instead.
+- The p99 was expected to be that of collections. It is already 31 ms in the typical 200 ms, 1.25 times the median, so the median is the first obstacle. By our count a task crosses a server about 22 times. What adds the other 8 ms was not traced.
 - `RaftLog.getFloorEntry` has up to 3% of a profile, but is not called: its samples include SHA-256 and no `TreeMap`, so the compiler's debug information is wrong.
 - Attaching a profiler to a running server made it compile again, with a third of all samples. Start the server with the agent.
 
