@@ -31,6 +31,10 @@ public final class Scheduler {
   private long lastTimestamp;
   private long fingerprint;
   private boolean isNested;
+
+  /** The loop whose task is running, not one that is blocked further down the stack. */
+  @Nullable SimulatedLoop runningLoop;
+
   private @Nullable Throwable failure;
 
   /** Creates a scheduler that passes trace lines to {@code traceOutput}, if that is not null. */
@@ -112,8 +116,11 @@ public final class Scheduler {
   void blockCurrentTask(long durationNanos) {
     if (!isNested) {
       isNested = true;
+      SimulatedLoop blockedLoop = runningLoop;
+      runningLoop = null;
       long deadline = time + durationNanos;
       while (runNextEvent(deadline)) {}
+      runningLoop = blockedLoop;
       isNested = false;
     }
   }

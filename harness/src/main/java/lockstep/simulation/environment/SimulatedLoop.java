@@ -12,7 +12,7 @@ import lockstep.transport.EventLoop;
 public final class SimulatedLoop implements EventLoop {
   private static final int MAX_TASKS_PER_TURN = 16;
 
-  private final SimulatedProcess process;
+  final SimulatedProcess process;
   private final LongSupplier wakeUpDelay;
   private final ArrayDeque<Runnable> socketEvents = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();

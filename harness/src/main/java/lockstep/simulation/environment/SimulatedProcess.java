@@ -19,7 +19,6 @@ public final class SimulatedProcess {
   private final List<Runnable> killListeners = new ArrayList<>();
   private boolean isAlive = true;
   private int pauseCount;
-  private @Nullable SimulatedLoop runningLoop;
   private double cpuShare = 1;
 
   private long clockAtLastChange;
@@ -79,22 +78,28 @@ public final class SimulatedProcess {
   }
 
   void runOnLoop(SimulatedLoop loop, Runnable task) {
-    SimulatedLoop previous = runningLoop;
-    runningLoop = loop;
+    SimulatedLoop previous = scheduler.runningLoop;
+    scheduler.runningLoop = loop;
     try {
       task.run();
     } finally {
-      runningLoop = previous;
+      scheduler.runningLoop = previous;
     }
   }
 
   /** Returns whether the caller runs on one of this process's event loops. */
   public boolean isRunningTask() {
-    return runningLoop != null;
+    return findRunningLoop() != null;
+  }
+
+  private @Nullable SimulatedLoop findRunningLoop() {
+    SimulatedLoop loop = scheduler.runningLoop;
+    return loop != null && loop.process.equals(this) ? loop : null;
   }
 
   /** Charges CPU time to the event loop that is running. Computation otherwise takes no time. */
   public void useCpu(long nanos) {
+    SimulatedLoop runningLoop = findRunningLoop();
     if (runningLoop != null) {
       runningLoop.addWork(nanos, (long) (nanos / cpuShare));
     }
