@@ -72,7 +72,8 @@ Another way to block is no cheaper. With bursts of 32 at 50,000 wake-ups a secon
 | 1,000 | 23.0 | 22.6 | 24.5 | 24.1 |
 
 Longer cycles of the I/O thread, up to 4 ms and 256 events instead of 1 ms and 64, saved few packets with 100 clients: 0.64 sent per task against 0.73,
-at 141 µs against 134.
+at 141 µs against 134. Packets are not where the time goes. With those cycles and a frame at most every 8 ms, 60 clients at 9,000 tasks/s sent 0.34 packets
+per task against 1.0 in a simultaneous run, and took 153 µs against 159, with 9% steal time. The median latency rose from 44 to 62 ms.
 
 Making each waiting handler smaller was not built. The duplicate payload and the spare capacity of a call's lists are about an eighth of what it retains.
 The rest of a worker's profile is flat: finding a call's bundle and settings, which a cache per function class would save, is under 3%.
