@@ -28,4 +28,24 @@ The first idea for idle windows needed no new state: every value from the head o
 because all values are blocked or were unblocked, so a window records its highest delivered id instead. 64 simulator seeds passed with an idle timeout of 0.
 
 A missing file on a follower is still found only when the scrub reaches it, and `status` says `healthy` until then.
-Not tried: the rate targets, partitions of the network, a real power loss, a lost shard beside live ones, and transactions written in Java.
+
+## After the budget of windows and the pacing of reads
+
+The same setup, one run each.
+
+| Check | Result |
+|---|---|
+| The first check above with aborted transactions, and also a server cut off from all, one cut off from its peers, and one cut link | Four subscriptions got each of 102,224 values once and in key order, and no aborted put. No two handlers of one key overlapped, and no producer got an error |
+| In that run, 24 seeks to `:earliest`, `:latest` and instants, with 2,400 takes and polls | Each key continued within the bounds of its commits at that time, without a gap. No delivery stayed held |
+| In that run, a topic with `:max-bytes` | A slow reader got `:lockstep/lagged` 21 times, and no silent gap. A stopped one missed 26,810 and got 175 of 26,985 |
+| A block damaged on two servers, with the third stopped | The dry run named the stopped server, whose return repaired both |
+| A block damaged on all, and `drop-lost-blocks` after a kill of the leader | The subscription reported 1,845, exactly the values that it never got. A rebuild and a backup then succeeded |
+
+| Finding | State |
+|---|---|
+| `status` named a lost block only after about 20 s, and until then `drop-lost-blocks` found nothing | Each attempt at a repair waits 8 failure timeouts, and may ask the same server again. Not changed |
+| The test of `drop-lost-blocks` passes if requests for a lost block keep deleted files, and its state is too small to need the urgent checkpoint | `ReplicaSegmentsTest` now fails without the checkpoint. The first rule has no test |
+| With heaps of 256 MiB, a restarted server ran short of heap and a write failed, in one of two runs of `bench dispatch --backlog-mib` | Open. Their `max-state-size` is 51 MiB, and no limit on a follower's catch-up depends on the heap, so its unsynced and cached entries are the likely cause. That was not confirmed |
+| After a `force` from a survivor that ever had a damaged topic file, the simulator checks no topic | Only completeness needs that exemption; duplicates and order could still be checked. Not changed |
+
+Not tried: a real power loss, a lost shard beside live ones, and `drop-lost-blocks` during a backup.

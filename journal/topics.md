@@ -46,6 +46,21 @@ at once, with no shortage and no refused write (one run, 4 shards, 3 busy cores,
 That shortage had also removed replicas. The planner gives up a replica if its node is overcommitted and lacks much of the shard's largest copy, which was meant for shards that grew while it was down.
 In a burst every follower is smaller than its leader, so this explains it, and a test of the planner reproduces it. A loaded voter now stays if all nodes of its shard are overcommitted.
 
+## Pacing a catch-up
+
+Unpaced reads made 190 dispatch tasks late in the [run below](#against-the-targets).
+
+| Option | Verdict |
+|---|---|
+| A share of `ClientScheduler` | Not built. It would charge the refill, but most of the cost is in its replication, deliveries and acknowledgements |
+| The node's one `TransferBudget` | Not built. A catch-up would slow a rebuild, and an idle node's commit latency is so low that the catch-up's own entries would keep the rate at its minimum |
+| A second `TransferBudget`, whose baseline latency is at least 4 ms | Chosen. Its rate also falls when a loop has a backlog, or waits for a CPU half of the time |
+
+Reads are free up to the count of values that were put since the last one. Otherwise producers could outrun the minimum rate, and a subscription would never become current.
+
+`bench topic --subscriptions 0 --stopped 3 --in-flight 8192` on three servers of 2 cores caught up at 230,000, 344,000 and 294,000/s, against 354,000, 394,000 and 398,000/s unpaced.
+That is one run each on a busy machine, and their rates of puts differed about as much. With only 2 cores for the clients, a paced run got 175,000 and 265,000/s.
+
 ## A lost block
 
 `drop-lost-blocks` logs an ordinary `Trim`, so the gap is reported like that of `:max-bytes`. It is a command of its own, because an operator who forces one shard should not also delete values of another.
@@ -91,5 +106,5 @@ bin/lockstep bench dispatch --nodes 5 --scale 0.05 --server-jvm-option=-Xmx512m 
 ```
 
 In one run, that published five heaps (13.4 million events) in 112 s beside 30,000 tasks/s, with no error and a clean audit. The rebuild took 12 s. The stopped subscription caught up at 391,000/s, and the new one at 636,000/s,
-mostly after dispatch had ended. Dispatch missed its target: 190 tasks were late from 110 s on, by up to 0.6 s, and 31,862 around the rebuild. Refills are not paced, and compete with dispatch as equals; whether servers or clients were the limit was not examined.
+mostly after dispatch had ended. Dispatch missed its target: 190 tasks were late from 110 s on, by up to 0.6 s, and 31,862 around the rebuild. Refills were not yet [paced](#pacing-a-catch-up), and competed with dispatch as equals; whether servers or clients were the limit was not examined.
 With heaps of 256 MiB, a server that restarted under such a load ran short of heap, and the run failed.
