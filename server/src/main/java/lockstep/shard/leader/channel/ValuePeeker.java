@@ -90,7 +90,8 @@ public final class ValuePeeker {
 
     FileListing(
         Feed feed, long nowMillis, ValueListing.Builder listing, Consumer<Result> onResult) {
-      super(ValueListing.MAX_BYTES);
+      // The request has no payload. Its reply is counted separately, as heap.
+      super(0);
       this.listing = listing;
       this.onResult = onResult;
       cursor =
