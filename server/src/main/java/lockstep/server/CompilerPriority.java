@@ -18,8 +18,11 @@ import org.slf4j.LoggerFactory;
  * journal/cold-servers.md has the measurements.
  */
 public final class CompilerPriority {
-  /** Beside one busy thread of normal priority, Linux gives a thread at this level a tenth. */
-  private static final int NICE_LEVEL = 10;
+  /** Beside one busy thread, Linux gives a thread that is this much nicer a tenth of the core. */
+  private static final int NICE_INCREMENT = 10;
+
+  /** The index of the nice level in proc(5)'s stat file, among the fields after the name. */
+  private static final int NICE_FIELD_INDEX = 16;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
 
@@ -27,8 +30,9 @@ public final class CompilerPriority {
 
   /** Needs Linux and its {@code renice}. Elsewhere the priority stays as it is. */
   public static void lowerOptimizingCompiler() throws InterruptedException {
-    List<String> command = new ArrayList<>(List.of("renice", "-n", "" + NICE_LEVEL, "-p"));
     try {
+      String level = String.valueOf(readNiceLevel() + NICE_INCREMENT);
+      List<String> command = new ArrayList<>(List.of("renice", level, "-p"));
       command.addAll(listCompilerThreadIds());
       int exitStatus =
           new ProcessBuilder(command)
@@ -42,6 +46,12 @@ public final class CompilerPriority {
     } catch (IOException failure) {
       LOGGER.info("The JIT compiler keeps its normal priority: {}", failure.toString());
     }
+  }
+
+  private static int readNiceLevel() throws IOException {
+    String stat = Files.readString(Path.of("/proc/self/stat"), ISO_8859_1);
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    return Integer.parseInt(fields[NICE_FIELD_INDEX]);
   }
 
   private static List<String> listCompilerThreadIds() throws IOException {

@@ -28,7 +28,7 @@ class CompilerPriorityProcessTest {
       int serverLevel = readNiceLevels(process, "java").get(0);
       assertThat(readNiceLevels(process, "C2 Compiler"))
           .hasSize(4)
-          .allMatch(level -> level > serverLevel);
+          .containsOnly(Math.min(19, serverLevel + 10));
       assertThat(readNiceLevels(process, "C1 Compiler")).containsOnly(serverLevel);
       assertThat(readNiceLevels(process, "node-0-worker")).containsOnly(serverLevel);
     }
