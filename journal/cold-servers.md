@@ -38,6 +38,21 @@ The scheduler's counts per thread and the servers' logs showed two causes.
   The manual asked operators to wait 40 s, which Kubernetes does not. Making readiness wait would have slowed every restart of an idle cluster, so a busy server waits at its SIGTERM instead.
 - **A slowed server is detected later than a frozen one.** Under a quota of 20 ms in 100, the detector needed about 0.7 s by calculation, and 130 tasks were late. A delay now counts four times while there is a backlog.
 
+## Results
+
+`docs/performance.md` has the last run of each fault. A slowed server went from 130 late tasks to none, and its latest task from 1,130 to 700 ms.
+
+**The rolling restart is not shown to be solved.** Its one run with the wait at SIGTERM had 6% steal, was 4 s behind before the first restart, and had a second backlog of 2 s that we did not trace.
+From the third restart on, no task took more than 570 ms. A step now takes 25 to 37 s instead of 15.
+
+The simulator's test of the short turns first passed without them: the model charged a call to every server that was waiting for a sync. With that corrected, the slowest call takes 0.3 to 0.6 s, and 3.2 to 4.3 s without the turns.
+
+## Next
+
+- **60,000 a second** is limited by the clients: 176 to 190 µs on 12 cores.
+- **A survivor that has never led a channel** still compiles that code during the failover. A kill whose successor had led the channel before had a latest task of 259 ms, against 600 to 900.
+- Loading all classes at the start was not tried. It might also spare the survivors the burst of compilation that they show when a peer returns.
+
 ## Wrong guess
 
 We expected the compiler's priority alone to remove the first hand-over's backlog, because a run with three servers had fallen from 3,867 to 754 ms. That run had a tenth of the steal time of its partner.
