@@ -23,7 +23,7 @@ So each of the 16 loops had a turn in every cycle, and each sync added more. Two
 | With two or more messages in flight to a follower, only a majority gets an entry at once. The others get it with the next entry, or when their pipeline drains, the log commits or a ReadIndex round starts | It only delays messages. It needs no timer: a silent follower delays an entry until the next one, or until the other follower's last acknowledgement |
 | A loop creates its state for a client at the client's first packet | Before, all 16 loops visited all 400 clients 20 times a second, although a third of them lead a shard |
 | A loop reads and writes its sockets through one buffer each, and writes a frame at once | A buffer that a full socket still holds is replaced. TLS keeps parts of a read, and so allocates for it |
-| The deadline of a cycle is 0.1 ms plus three times the network loop's turn, up to 1.1 ms. It was first twice that turn, up to 0.7 ms, which the rows below have unless they say otherwise | Pacing affects no safety property |
+| The deadline of a cycle is 0.1 ms plus twice the network loop's turn, up to the previous 0.7 ms | Pacing affects no safety property |
 
 ## Measurements
 
@@ -38,7 +38,7 @@ three or four such windows. CPU time leaves out compilation. The p99 is the medi
 | Not chosen: output to peers leaves before the poll | 234 | 24.9 | 33 | 1.7; 22; 7.3 |
 | Not chosen: a free thread polls without waiting for running turns | 246 | 20.4 | 29 | 3.6; 27; 7.4 |
 | The last two, with a target of 0.2 ms | 265 | 21.4 | 36 | 2.8; 28; 10.3 |
-| **Chosen last:** a deadline of 0.1 ms plus three network turns, up to 1.1 ms, and a target of up to 0.7 ms | 192 | 28.5 | 35 | 1.7; 17; 3.6 |
+| Not chosen: a deadline of 0.1 ms plus three network turns, up to 1.1 ms, and a target of up to 0.7 ms | 192 | 28.5 | 35 | 1.7; 17; 3.6 |
 | Not chosen: the WAL on a thread of its own | 227 | 23.5 | 30 | 2.2; 21; 6.8 |
 | Clients' loops do not sleep, which costs them 47 µs | 228 | 25.7 | 35 | 1.8; 18; 7.6 |
 | Slices of 2 ms for clients' work | 227 | 25.1 | 32 | 2.1; 20; 7.8 |
@@ -98,3 +98,5 @@ What remains is per task and per packet: each client has too few messages to sha
 - Client sockets on a thread of their own. They would shorten the cycle, and so lower the latency and raise the CPU time.
 - Delivery between local shards within a cycle. It is already faster than between servers, and a transaction waits for its slowest shard.
 - One Raft message per peer for all shards. They share a frame, and decoding them is under 1% of the profile.
+
+The commit "Lengthen the cycles of a server with many clients" has the longer cycles, and the next one reverts it: they add latency, and were not run through a failover.

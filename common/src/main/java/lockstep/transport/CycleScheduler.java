@@ -18,10 +18,10 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
   /** The bounds of the time after which the next cycle starts, even if turns have not ended. */
   static final long MIN_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(1100);
+  static final long MAX_CYCLE_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
 
   /** Well before the deadline, because the output of a turn that misses it waits a whole cycle. */
-  static final long MAX_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+  static final long MAX_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
   /** Waking a thread for less work costs more than it saves. */
   static final long MIN_TARGET_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -94,7 +94,7 @@ final class CycleScheduler<T extends CycleScheduler.Loop> {
     loop.startNanos = nowNanos;
     if (loop.equals(network)) {
       cycleStartNanos = nowNanos;
-      cycleNanos = Math.min(MIN_CYCLE_NANOS + 3 * network.expectedNanos, MAX_CYCLE_NANOS);
+      cycleNanos = Math.min(MIN_CYCLE_NANOS + 2 * network.expectedNanos, MAX_CYCLE_NANOS);
     }
   }
 

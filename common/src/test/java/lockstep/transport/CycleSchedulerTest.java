@@ -69,8 +69,8 @@ class CycleSchedulerTest {
     scheduler.finishTurn(network, 10);
     Loop shard = addLoop(MAX_TARGET_NANOS, false);
     assertThat(scheduler.startTurn(10)).isSameAs(shard);
-    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 29)).isNull();
-    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 30)).isSameAs(network);
+    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 19)).isNull();
+    assertThat(scheduler.startTurn(CycleScheduler.MIN_CYCLE_NANOS + 20)).isSameAs(network);
   }
 
   @Test
