@@ -65,7 +65,10 @@ Times are from the start of the command that injects the fault, which takes 0.3 
 | 5 | Cut off | 0.47 | 0.65 | 0.4 | 2,057 |
 | 5 | Power loss | 0.44 | 0.57 | 0.4 | 1,560 |
 
-- The job stalls until the last shard has a leader, and not only the channel's. On dd74491 that election ended up to 1.3 s after the first one; in run 5, up to 0.2 s. Why was not investigated.
+- The job stalls until the last shard has a leader, and not only the channel's. On dd74491 that election ended up to 1.3 s after the first one; in run 5, up to 0.2 s. The cause is not known. In run 2, 0.3.0 also needed 0.95 s.
+  We suspected that followers now take turns receiving entries, so that the preferred candidate more often lacks some. The simulator does not support that: with
+  `simulate contention --pattern task --commit-ms 15 --cycle-us 700 --clients 40 --rates 1000,6000,6000,6000,6000 --power-loss-at 3`, the latest task after the loss took 536 to 576 ms, against 585 to 595 before that change (three seeds).
+  A pre-vote that is refused or unanswered is repeated only after 125 to 250 ms, which fits the steps between the elections; that is from reading the code.
 - In run 3 the server with 39% steal won the channel after the first fault. The job then ran at about the offered rate for 2 s, so its backlog stayed. That server also won the two slow elections after the power loss,
   and 259 handlers failed fast; the logged ones name the shard that was elected last.
 - The machines were 30 to 50% busy over a run, steal not included.
