@@ -54,7 +54,11 @@ A model that wrote none of the code tested it on 3 server processes with 16 shar
 | Reads, runs of asynchronous swaps, transactions, watches and a consumer, across 4 grants and 4 revocations. A server was killed or frozen during each revocation | All 7,768 calls between a revocation's return and the next grant were denied, and no later value reached a watch or the consumer. No call after a grant was denied. The owner got no error |
 | Restart of all servers, a rebuild, `force` of all shards, and a restore to 5 shards | The grants held. All 291 reads of a revoked client around the `force` were denied |
 
-It fixed four gaps. Each has a test that failed before.
+A second model tried five more routes on 3 server processes with 4 shards and no faults, and found no leak: 10 foreign validators, set before and after the first grant; dead letters in both directions;
+20 kinds of call on keys at a pool, and a watch there across a revocation; 56 Java calls; and 26 uses of handles that a transaction read from a stored value.
+As documented, the owner is denied too if another team's earlier validator on its object breaks the rules, until it replaces that, or if a longer prefix is granted only to another team.
+
+The first test fixed four gaps. Each has a test that failed before.
 
 | Gap | Fix | Rejected |
 |---|---|---|
