@@ -21,6 +21,11 @@ public final class TopicChecker {
   private TopicChecker() {}
 
   public static void checkHistory(TopicHistory history) {
+    checkHistory(history, false);
+  }
+
+  /** With {@code allowsGaps}, a subscription may lack values without the report of a gap. */
+  public static void checkHistory(TopicHistory history, boolean allowsGaps) {
     Map<Integer, List<Long>> longestOrders = new HashMap<>();
     for (TopicHistory.Subscription subscription : history.subscriptions) {
       Map<Long, List<TopicHistory.Delivery>> deliveriesByValue = new LinkedHashMap<>();
@@ -30,10 +35,14 @@ public final class TopicChecker {
             .add(delivery);
       }
       checkContent(history, subscription, deliveriesByValue);
+      boolean mayHaveGaps = allowsGaps || subscription.missedCount > 0;
+      if (!mayHaveGaps) {
+        checkCompleteness(history, subscription, deliveriesByValue);
+      }
       if (!subscription.isRewound) {
         deliveriesByValue.values().forEach(deliveries -> checkOnce(subscription, deliveries));
       }
-      checkKeys(history, subscription, deliveriesByValue, longestOrders);
+      checkKeys(history, subscription, deliveriesByValue, longestOrders, mayHaveGaps);
     }
   }
 
@@ -59,7 +68,7 @@ public final class TopicChecker {
     }
   }
 
-  /** It gets every value of its range, unless it was told of a gap, and no other. */
+  /** It gets no value outside its range. */
   private static void checkContent(
       TopicHistory history,
       TopicHistory.Subscription subscription,
@@ -77,9 +86,15 @@ public final class TopicChecker {
       throw createViolation(
           subscription, "reported " + subscription.missedCount + " missed values");
     }
+  }
+
+  /** It gets every value of its range. */
+  private static void checkCompleteness(
+      TopicHistory history,
+      TopicHistory.Subscription subscription,
+      Map<Long, List<TopicHistory.Delivery>> deliveriesByValue) {
     for (TopicHistory.Put put : history.puts.values()) {
-      if (subscription.missedCount == 0
-          && put.commitTime < subscription.includedUntilTime
+      if (put.commitTime < subscription.includedUntilTime
           && put.startTime > subscription.includedFromTime
           && deliveriesByValue.getOrDefault(put.value, List.of()).stream()
               .allMatch(delivery -> delivery.ackStartTime == TopicHistory.NEVER)) {
@@ -120,7 +135,8 @@ public final class TopicChecker {
       TopicHistory history,
       TopicHistory.Subscription subscription,
       Map<Long, List<TopicHistory.Delivery>> deliveriesByValue,
-      Map<Integer, List<Long>> longestOrders) {
+      Map<Integer, List<Long>> longestOrders,
+      boolean mayHaveGaps) {
     Map<Integer, List<TopicHistory.Put>> putsByKey = new TreeMap<>();
     deliveriesByValue.values().stream()
         .map(deliveries -> Collections.min(deliveries, BY_VALUE_ID))
@@ -133,7 +149,7 @@ public final class TopicChecker {
         (key, puts) -> {
           checkCommitOrder(subscription, puts);
           List<Long> order = puts.stream().map(put -> put.value).toList();
-          if (subscription.missedCount == 0 || !subscription.isRewound) {
+          if (!mayHaveGaps || !subscription.isRewound) {
             checkPredecessors(subscription, order, deliveriesByValue);
           }
           List<Long> other = longestOrders.getOrDefault(key, List.of());

@@ -12,6 +12,7 @@ class TopicCheckerTest {
 
   private final TopicHistory history = new TopicHistory();
   private long time;
+  private boolean allowsGaps;
   private long lastValueId;
 
   @Test
@@ -63,6 +64,31 @@ class TopicCheckerTest {
     assertViolation("got value 2 while its predecessor was not acknowledged");
   }
 
+  @Test
+  void allowedGapsExemptALostValue() {
+    putValue(1, TRANSACTION);
+    putValue(2, TRANSACTION);
+    consumeValues(history.addSubscription("live"), 2);
+    assertViolation("before any acknowledgement");
+    allowsGaps = true;
+    assertValid();
+  }
+
+  @Test
+  void allowedGapsExemptNoDuplicate() {
+    allowsGaps = true;
+    putValue(1, TRANSACTION);
+    consumeValues(history.addSubscription("live"), 1, 1);
+    assertViolation("has value 1 twice");
+  }
+
+  @Test
+  void allowedGapsExemptNoReordering() {
+    allowsGaps = true;
+    consumeValues(createRewoundSubscription(), 3, 1);
+    assertViolation("after a later one");
+  }
+
   private void putValue(long value, int clientId) {
     TopicHistory.Put put = new TopicHistory.Put(value, KEY, clientId, ++time);
     put.commitTime = ++time;
@@ -96,11 +122,11 @@ class TopicCheckerTest {
   }
 
   private void assertValid() {
-    assertThatCode(() -> TopicChecker.checkHistory(history)).doesNotThrowAnyException();
+    assertThatCode(() -> TopicChecker.checkHistory(history, allowsGaps)).doesNotThrowAnyException();
   }
 
   private void assertViolation(String problem) {
-    assertThatThrownBy(() -> TopicChecker.checkHistory(history))
+    assertThatThrownBy(() -> TopicChecker.checkHistory(history, allowsGaps))
         .isInstanceOf(ViolationException.class)
         .hasMessageContaining(problem);
   }

@@ -152,21 +152,23 @@ final class TopicWorkload {
    */
   void finishTopics(SimulatedClient client) {
     waitForOperations();
-    boolean isChecked = !client.context.history.allowsTopicGaps;
+    boolean isComplete = !client.context.history.allowsTopicGaps;
     for (Source source : sources) {
-      drainSharedSource(client, source, isChecked);
+      drainSharedSource(client, source, isComplete);
     }
     drainFromInstant(client);
     drainByPolls(client, stopped);
-    if (isChecked) {
+    if (isComplete) {
       checkGap(client);
-      topics.forEach(topic -> TopicChecker.checkHistory(topic.history));
+    }
+    if (!client.context.history.allowsLostWrites) {
+      topics.forEach(topic -> TopicChecker.checkHistory(topic.history, !isComplete));
     }
     deleteTopics(client);
   }
 
   /** Values can be delayed, or held by a client that has failed. */
-  private void drainSharedSource(SimulatedClient client, Source source, boolean isChecked) {
+  private void drainSharedSource(SimulatedClient client, Source source, boolean isComplete) {
     long deadline = scheduler.getTime() + 2 * progressTimeout;
     AtomicReference<@Nullable Result> result = new AtomicReference<>();
     while (true) {
@@ -174,7 +176,7 @@ final class TopicWorkload {
       getActions(client)
           .submitOperation(new Operation.GetStatistics(source.subscription().name()), result::set);
       waitForOperations();
-      if (!isChecked
+      if (!isComplete
           || (result.get() instanceof Result.Statistics read && isEmpty(read.statistics()))) {
         return;
       } else if (scheduler.getTime() > deadline) {
