@@ -1,5 +1,11 @@
 package lockstep.replica.context;
 
+import lockstep.cluster.RoutingTable;
+import lockstep.exchange.Exchange;
+import lockstep.exchange.LoopPort;
+import lockstep.cluster.TransferBudget;
+import lockstep.resource.WriteAdmission;
+import lockstep.resource.DiskThresholds;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -82,6 +88,8 @@ public final class InlineContexts {
             null);
     PeerDirectory directory =
         new PeerDirectory("test", descriptor.version(), new PeerHello.Boot(0, 1, 1, 1), descriptor);
+    WriteAdmission admission =
+        new WriteAdmission(DiskThresholds.fromReserve(1 << 20), wal, 1 << 20, 1, 1L << 30);
     NodeServices services =
         new NodeServices(
             options,
@@ -89,7 +97,7 @@ public final class InlineContexts {
             new NodeLifecycle(null, null),
             directory,
             null,
-            null,
+            new RoutingTable(descriptor),
             null,
             null,
             null,
@@ -97,8 +105,8 @@ public final class InlineContexts {
             snapshots,
             new SegmentStore(disk, 1),
             null,
-            null,
-            null,
+            admission,
+            new TransferBudget(0),
             null,
             new LoadScheduler(serialLoadExecutor, 4, maxStateBytes),
             Map.of());
@@ -111,6 +119,9 @@ public final class InlineContexts {
               }
               return 0L;
             });
-    return new ReplicaContext(inlineLoop, services, null, null);
+    LoopPort port = new Exchange(0, inlineLoop, wal, address -> 0).addPort(inlineLoop, null);
+    return new ReplicaContext(inlineLoop, services, new OutputBatch(port, services), null);
   }
+
+
 }

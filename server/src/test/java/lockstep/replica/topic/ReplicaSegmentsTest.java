@@ -4,6 +4,14 @@ import static lockstep.replica.context.InlineContexts.createContext;
 import static lockstep.replica.context.InlineContexts.createProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage;
+import lockstep.resource.ResourceLevel;
+import lockstep.resource.ResourceStatus;
+import lockstep.storage.SegmentManifest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaSegmentsTest {
   private static final int BLOCK_BYTES = 64;
+  private static final Feed.Range BLOCK_RANGE = new Feed.Range(1, 0, BLOCK_BYTES);
 
   @TempDir Path directory;
 
@@ -30,32 +39,68 @@ class ReplicaSegmentsTest {
         .anyMatch(tick -> segments.measureUsage(TopicUsage.NONE, 1 << 30).needsCheckpoint());
   }
 
-  @Test
-  void aDeletedSegmentNeedsACheckpointSoonOnlyIfItIsDamaged() throws IOException {
+  private static ReplicaContext createEmptyContext(FileDisk disk) {
     SnapshotStore emptyStore =
         createProxy(
             SnapshotStore.class,
             (proxy, method, arguments) -> {
               throw new NoSuchFileException("snapshot");
             });
+    return createContext(null, null, emptyStore, disk, null);
+  }
+
+  private static ReplicaSegments createSegment(ReplicaContext context) throws IOException {
+    ReplicaSegments segments = new ReplicaSegments(0, context);
+    segments.writeReplayedBlocks(
+        List.of(new TopicBlock(1, 0, BLOCK_BYTES, 0, new long[] {1}, List.of(new byte[1]))));
+    return segments;
+  }
+
+  private List<Path> listSegmentFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.getFileName().toString().startsWith("topic-")).toList();
+    }
+  }
+
+  private void damageSegment() throws IOException {
+    Files.write(listSegmentFiles().get(0), new byte[BLOCK_BYTES]);
+  }
+
+  @Test
+  void aDeletedSegmentNeedsACheckpointSoonOnlyIfItIsDamaged() throws IOException {
     try (FileDisk disk = FileDisk.open(directory)) {
-      ReplicaSegments segments =
-          new ReplicaSegments(0, createContext(null, null, emptyStore, disk, null));
-      segments.writeReplayedBlocks(
-          List.of(new TopicBlock(1, 0, BLOCK_BYTES, 0, new long[] {1}, List.of(new byte[1]))));
+      ReplicaSegments segments = createSegment(createEmptyContext(disk));
       assertThat(needsCheckpointSoon(segments)).isFalse();
 
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.toList()) {
-          if (file.getFileName().toString().startsWith("topic-")) {
-            Files.write(file, new byte[BLOCK_BYTES]);
-          }
-        }
-      }
-      segments.readBlocks(new Feed.Range(1, 0, BLOCK_BYTES), blocks -> {});
+      damageSegment();
+      segments.readBlocks(BLOCK_RANGE, blocks -> {});
 
       assertThat(needsCheckpointSoon(segments)).isTrue();
       segments.closeFiles();
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockRequestKeepsADeletedFileOnlyIfTheBlockIsIntact(boolean isDamaged) throws IOException {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      ReplicaContext context = createEmptyContext(disk);
+      ResourceStatus spareDiskStatus =
+          new ResourceStatus(
+              ResourceLevel.NORMAL, 1 << 30, 1 << 30, false, false, Long.MAX_VALUE, Map.of(), List.of());
+      context.getServices().admission().handleSample(spareDiskStatus);
+      ReplicaSegments segments = createSegment(context);
+      if (isDamaged) {
+        damageSegment();
+      }
+
+      segments.handleRequest(1, new ReplicaMessage.BlockRequest(0, 1, List.of(BLOCK_RANGE)));
+      segments.handlePublished(new SegmentManifest(1, List.of()));
+      segments.handleTick();
+
+      assertThat(listSegmentFiles()).hasSize(isDamaged ? 0 : 1);
+      segments.closeFiles();
+    }
+  }
+
 }
