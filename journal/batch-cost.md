@@ -44,6 +44,9 @@ Now the origin runs the call on guesses before its first proposal, once four rec
 
 The second run stays: the first has no remote values. A name that depends on a stored value gets a wrong guess, so 64 calls then go without.
 
+`SpeculativeRunFaultTest` is an independent test, with scripted functions. Between the two runs it changes the name, revokes a permission, or fails over each of four shards after 0 to 7 commits.
+It also guesses a full channel and a shard that is down. It found no bug. Slow functions were not tried, and the simulator probably starts no such run.
+
 ## JVM options
 
 Three JVMs ran the scratch benchmark at once, and exchanged their cores every 0.4 s.
