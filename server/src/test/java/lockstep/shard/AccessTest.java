@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.shard.access.Permission.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -397,5 +398,32 @@ class AccessTest {
     assertThat(sequences.subList(9, 20))
         .allMatch(owner.results::containsKey)
         .allMatch(sequence -> owner.getFailure(sequence) == FailureKind.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a put counts as growth even if the channel drops a value of the same size",
+      withExceptions = AssertionError.class)
+  void putOnAFullSlidingChannelPassesAQuota() {
+    checkPutPassesQuota(ChannelBuffer.Kind.SLIDING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a put counts as growth even if the channel drops its value",
+      withExceptions = AssertionError.class)
+  void putOnAFullDroppingChannelPassesAQuota() {
+    checkPutPassesQuota(ChannelBuffer.Kind.DROPPING);
+  }
+
+  private void checkPutPassesQuota(ChannelBuffer.Kind kind) {
+    ObjectName events = fixture.createName(PREFIX + "events", 1);
+    Operation put = new Operation.Put(events, new byte[1000]);
+    owner.call(new Operation.CreateChannel(events, new ChannelBuffer(kind, 1)));
+    Result expected = owner.call(put);
+    changePolicy(policy -> policy.withQuota(PREFIX, 100L));
+    fixture.advanceTime(Duration.ofMillis(200));
+
+    assertThat(owner.call(put)).isEqualTo(expected);
   }
 }
