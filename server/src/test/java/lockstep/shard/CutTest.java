@@ -345,7 +345,9 @@ class CutTest {
 
     homeClient.append("b", secondKey);
     // A shard with a small part of the pool waits for one tick.
-    fixture.advanceTime(Duration.ofMillis(100));
+    fixture.advanceTime(Duration.ofMillis(50));
+    assertThat(scanCut(cutId)).doesNotContain(LOST);
+    fixture.advanceTime(Duration.ofMillis(50));
     assertThat(scanCut(cutId)).containsExactly(LOST, LOST, LOST);
     assertThat(getUsedBytes()).isZero();
   }

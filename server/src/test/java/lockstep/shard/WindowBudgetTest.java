@@ -2,6 +2,10 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import lockstep.protocol.Limits;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,6 +97,19 @@ class WindowBudgetTest {
 
     assertThat(shard.getStatistics().bufferedValueCount()).isEqualTo(MAX_VALUE_COUNT);
     assertThat(poll(feeds.get(PARTITION_COUNT - 1))).isInstanceOf(Result.Taken.class);
+  }
+
+  @Test
+  void waitsForNoticesLoadOneValueIfEachExceedsTheBudget() {
+    putOnEachPartition();
+    shard.memory = new MemoryBudget(8L << 30, 3 * VALUE_BYTES);
+    subscribe("reader", TopicRequest.EARLIEST)
+        .forEach(feed -> client.send(new Operation.AwaitNotice(feed)));
+    settle();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    settle();
+
+    assertThat(shard.getStatistics().bufferedValueCount()).isOne();
   }
 
   @Test
@@ -192,5 +209,22 @@ class WindowBudgetTest {
     subscribe("reader", TopicRequest.EARLIEST).forEach(feed -> client.demand(feed, 1));
     settle();
     acknowledgeWithinBudget(PARTITION_COUNT);
+  }
+
+  @Test
+  void listingsThatWaitForFilesRefuseNoTransaction() {
+    putOnEachPartition();
+    Operation peek =
+        new Operation.PeekValues(
+            subscribe("reader", TopicRequest.EARLIEST).get(0), ValueState.BUFFERED, 1);
+    int peekCount = 2 * Limits.MAX_UNANSWERED_REQUEST_BYTES / ValueListing.MAX_BYTES + 1;
+    List<Long> peekSequences = Stream.generate(() -> client.send(peek)).limit(peekCount).toList();
+    long sequence = client.append("a", fixture.createName("key", 0));
+    fixture.settle();
+    assertThat(peekSequences).noneMatch(client.results::containsKey);
+    settle();
+
+    assertThat(client.getReturned(sequence)).isEqualTo("a");
+    assertThat(peekSequences).map(client.results::get).allMatch(Result.Peeked.class::isInstance);
   }
 }
