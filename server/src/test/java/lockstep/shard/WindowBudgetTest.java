@@ -2,20 +2,20 @@ package lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import lockstep.protocol.Limits;
-import lockstep.protocol.ValueListing;
-import lockstep.protocol.ValueState;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lockstep.memory.MemoryBudget;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
+import lockstep.protocol.ValueListing;
+import lockstep.protocol.ValueState;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
 import org.junit.jupiter.api.BeforeEach;

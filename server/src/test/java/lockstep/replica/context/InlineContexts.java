@@ -1,11 +1,5 @@
 package lockstep.replica.context;
 
-import lockstep.cluster.RoutingTable;
-import lockstep.exchange.Exchange;
-import lockstep.exchange.LoopPort;
-import lockstep.cluster.TransferBudget;
-import lockstep.resource.WriteAdmission;
-import lockstep.resource.DiskThresholds;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -13,13 +7,19 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.cluster.RoutingTable;
+import lockstep.cluster.TransferBudget;
 import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
+import lockstep.exchange.Exchange;
+import lockstep.exchange.LoopPort;
 import lockstep.memory.LoadScheduler;
 import lockstep.memory.MemoryBudget;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
+import lockstep.resource.DiskThresholds;
+import lockstep.resource.WriteAdmission;
 import lockstep.shard.StateMachineFactory;
 import lockstep.storage.Disk;
 import lockstep.storage.SegmentStore;
@@ -122,6 +122,4 @@ public final class InlineContexts {
     LoopPort port = new Exchange(0, inlineLoop, wal, address -> 0).addPort(inlineLoop, null);
     return new ReplicaContext(inlineLoop, services, new OutputBatch(port, services), null);
   }
-
-
 }

@@ -4,28 +4,28 @@ import static lockstep.replica.context.InlineContexts.createContext;
 import static lockstep.replica.context.InlineContexts.createProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import lockstep.replica.context.ReplicaContext;
-import lockstep.replica.context.ReplicaMessage;
-import lockstep.resource.ResourceLevel;
-import lockstep.resource.ResourceStatus;
-import lockstep.storage.SegmentManifest;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lockstep.replica.context.ReplicaContext;
+import lockstep.replica.context.ReplicaMessage;
+import lockstep.resource.ResourceLevel;
+import lockstep.resource.ResourceStatus;
 import lockstep.shard.topic.Feed;
 import lockstep.shard.topic.TopicUsage;
 import lockstep.storage.FileDisk;
+import lockstep.storage.SegmentManifest;
 import lockstep.storage.SnapshotStore;
 import lockstep.storage.TopicBlock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaSegmentsTest {
   private static final int BLOCK_BYTES = 64;
@@ -87,7 +87,14 @@ class ReplicaSegmentsTest {
       ReplicaContext context = createEmptyContext(disk);
       ResourceStatus spareDiskStatus =
           new ResourceStatus(
-              ResourceLevel.NORMAL, 1 << 30, 1 << 30, false, false, Long.MAX_VALUE, Map.of(), List.of());
+              ResourceLevel.NORMAL,
+              1 << 30,
+              1 << 30,
+              false,
+              false,
+              Long.MAX_VALUE,
+              Map.of(),
+              List.of());
       context.getServices().admission().handleSample(spareDiskStatus);
       ReplicaSegments segments = createSegment(context);
       if (isDamaged) {
@@ -102,5 +109,4 @@ class ReplicaSegmentsTest {
       segments.closeFiles();
     }
   }
-
 }
