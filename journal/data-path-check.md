@@ -26,7 +26,7 @@ if a new connection does not repeat the acknowledgement, or if an empty pipeline
 
 | Scenario | Result |
 |---|---|
-| Recorded histories with key moves: 3 servers; 5 with gateways and overlapping faults; 3 with large values | 489,244 operations, 3,155 moves and 68 faults broke no promise |
+| Five recorded histories with key moves: direct, through gateways, with 5 servers and overlapping faults, and with large values. The last two ran on ccb07bfb | 623,792 operations, 5,442 moves and 109 faults broke no promise |
 | Transfers with a computed name, a random number and a put, through two kills and two freezes | Each of 14,954 took effect once, with the number that it returned |
 | The planner's disk hangs for 42 s, on 4 servers | Its replicas were rebuilt, `/livez` failed after 30 s, and its replicas and leaders returned. The slowest swap took 55 ms |
 | Syncs of 50 ms on one server | It was slow after 0.8 s. The simulator needs 3 s or more for that delay |
