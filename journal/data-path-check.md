@@ -1,49 +1,41 @@
-# An independent check of replication and failure handling
+# A check of the new data path and of upgrades
 
-## Problem
+A model that wrote none of it read the code of the worker pool, the consumer windows, the client packets, the encoding shortcuts and the upgrade
+procedure for counterexamples, and ran each on real processes. Three servers and their clients shared three cores with other work, so no time
+below is a measurement of speed.
 
-Held acknowledgements, deferred entries, reused socket buffers, speculative runs, the replacement of hung disks and the warm-up of cold servers
-had been tested only by their authors. All runs below shared three cores of a busy machine, so their times show only that something ends.
+## Bugs
 
-## Findings
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| `take-batch!` of 200 values of 500 KB exhausted a client's heap of 128 MiB | A value was charged to the budget only when it was decoded, and a batch decoded all that had arrived | Values are charged as they arrive. Decoding stops at a full budget, and the rest goes back. The next batch asks only for as many as fit, or each would fetch and return the whole backlog | `ClientHeapTest` |
+| A consumer could wait for good on a deleted channel. Found by reading | The shard resends the notice of a deletion until a `CancelDemand` follows it. The takes of the same client can send one for another reason, and the notice can be lost with the leader | Each window is set again after a reattachment, which costs one command per window | `DeliveryWindowTest` |
+| `adopt` of the previous release rewrote a finalized directory | Only a server read the promise | `adopt` reads it first | `UpgradeProcessTest` |
+| `node add` of a server of the previous release waited 30 s after `finalize`, and blamed the cluster name | It did not compare versions | It refuses at once | `UpgradeProcessTest` |
 
-| Finding | Outcome |
+## What held
+
+| Area | Tried |
 |---|---|
-| With a hung disk, a server had not exited 45 s after SIGTERM. It waited for the thread that syncs, although the manual promises 30 s | The shutdown ends after 29 s. `ServerShutdownTest` |
-| `SteadinessTest.warmsARestartedServerInShortTurns` passed without its fix. A process that was blocked in a sync counted as running, so it was charged for the calls of other servers. `simulate contention` had the same defect if calls cost CPU time | Fixed in the scheduler. For 4 seeds the slowest call takes 0.3 to 0.6 s with the short turns, and 3.2 to 4.3 s without |
-| The slow disk of `SteadinessTest` depended on the draws | [A fixed delay](steady-placement.md#a-test-at-the-limit-of-slowness) |
-| A speculative run guesses the predicted keys too. A body that loops while two refs are equal therefore ran to its limit: 6 of 100 calls took over 0.2 s, at most 0.46 s, and all results were right | Unchanged. Such failures end the speculation for 64 calls |
-| A server that root starts at nice 15 raises C2 to 10 | Unchanged |
-| A cold server that returns a shard logs `that evens out the load` | Unchanged |
+| Windows | 72 combinations of concurrency, backlog, a handler's own acknowledgement, and a close, deletion or recreation, with two consumers. Ordering keys with early values, attempts limits, timeouts, a promise channel, blocked handlers, and FIFO order with mixed sizes and a full budget. Four idle consumers got 67 to 132 of 400 values |
+| Batch takes | An interrupt every 2 ms lost and reordered none of 400 values |
+| Packets | 388 frames, two thirds of them with changed bytes, ended only their own connections. `ForwardedClientTest` now covers the packets that wait behind a paused leader |
+| Encoding | Arrays, dates and lists that changed after their take, also in metadata; redefined Vars and records; dynamic bindings |
+| Sandbox | Local refs with `ensure`, `commute`, validators and watches, also after an abort. Twelve kinds of value were alike from `RecentWrites` and from their bytes |
+| Threads | One endless function delayed some probes by 953 ms, and three quarters of 64 by at most 38 ms. 32 endless or allocating functions at once failed alone, and no server exited |
+| One core and TLS | Under load, a freeze of one server for 4 s and SIGTERM to another delayed a `swap!` by at most 293 ms, and lost no task |
+| Recorded histories | With faults and moves of keys, no promise was broken in 23,418 operations before the fixes, nor after them in 33,386 direct ones and 59,436 through gateways with `event-loop-count=1` |
+| Upgrades | Under load: a rolling upgrade with a rollback during `finalize`, then `node add`. No client got an error. Then `adopt`, `force`, and restores of backups from both sides on both releases |
+| Release 0.3.0 | Servers, clients and commands refuse each other with the versions. Three servers that were killed under load opened with all 35,500 acknowledged tasks, each done once |
 
-## Replication
+## Observations
 
-Reading found no way to acknowledge an entry that is not durable. A follower appended the entry before any later vote, so an acknowledgement that outlives a truncation is only a delayed one.
-`ReplicationScheduleTest` runs 1,500 schedules without a tick, and requires that the commit index is exactly what a majority has synced. It fails if a follower acknowledges before its sync,
-if a new connection does not repeat the acknowledgement, or if an empty pipeline does not send the deferred entry. It does not notice a read round that leaves that entry deferred.
+- A handler's own acknowledgement fetches the next value. So a put on an unbuffered channel can succeed while no handler is free, and a sliding
+  buffer keeps such a value. The manual now says so.
+- `take-batch!` costs time for each take that it starts, even if one value is ready: about 20 ms per call at 4,096, against 7 ms at 1.
+- On a promise channel it returns `max-count` copies.
+- The simulator finds two planted bugs of windows at its third seed. It does not send `ReturnUnseen` on channels, and its windows close within seconds, so
+  a window that is never refilled probably passes it.
+- In one of two runs, 14 of 400 clients that reconnected together lost their deliveries. That run shared its cores with several other clusters, and its cause was not examined.
 
-## Real processes
-
-| Scenario | Result |
-|---|---|
-| Five recorded histories with key moves: direct, through gateways, with 5 servers and overlapping faults, and with large values. The last two ran on ccb07bfb | 623,792 operations, 5,442 moves and 109 faults broke no promise |
-| Transfers with a computed name, a random number and a put, through two kills and two freezes | Each of 14,954 took effect once, with the number that it returned |
-| The planner's disk hangs for 42 s, on 4 servers | Its replicas were rebuilt, `/livez` failed after 30 s, and its replicas and leaders returned. The slowest swap took 55 ms |
-| Syncs of 50 ms on one server | It was slow after 0.8 s. The simulator needs 3 s or more for that delay |
-| One of three zones freezes, and returns with one empty disk; then all 6 servers are killed | The slowest swap at the freeze took 317 ms. Replicas and leaders spread again, and every count was exact. `status --wait-healthy-s` does not wait for servers without replicas that are still starting |
-| `deploy/lockstep-pod` with new, swapped and stale addresses, and an empty volume | Healthy after each step |
-| A rolling restart at 3,000 tasks a second, which saturated the cores | It ended, with an exact audit and 49 hand-overs. 8,390 of 441,940 tasks were late, so it does not test the warm-up's gain |
-| Dispatch and 100 MiB of events over TLS, with a frozen server and a frozen worker | Exact audit, in overload throughout. A first run beside the simulator had not drained when it was stopped after 200 s |
-| A server that is not root; the same without `renice` | C2 has nice 10; one line in the log, and a normal start |
-
-Not tested: a disk that hangs in the kernel (the delays were in `fsync` of the C library) and speculative runs with permissions.
-
-## Changed tests
-
-- `DispatchCostTest` fixes the cycle at 0.7 ms, which is now only the longest deadline. It bounds the costs of a busy server, and would miss worse batching in shorter cycles.
-- `HotKeyTest` expects 102 runs where it expected 53, because the cache that saved them is gone. The count is still exact.
-- `KeyLoadTrackerTest`, `SessionTest` and the changed tests of restart proofs, returns, repeated runs and the planner are as strict as before.
-
-## Wrong guess
-
-Terms that rose from 6 to 741 in an outage looked like repeated elections. A restarted replica skips a random number of terms on purpose.
+Not tried: a disk that is slow but not stalled, a change of locale, a backup's pause with a disconnecting client on real processes, and the CPU time of a warm idle cluster.
