@@ -87,3 +87,7 @@ Treating the two hosts and the two peers as interchangeable lowered that to 37 s
 
 An independent trial on server processes, each time with one server down, found no new wait. Single restarts in turn resumed after SIGKILL, after SIGTERM, after a crash loop, and after
 a restart of all. With five servers, two that restarted together stopped only the shard that they shared with the absent one. With three, those two wait, as they did in 0.3.0.
+
+Three planted bugs of the stop token then outlived 200 seeds each, and the one that we searched further outlived another 3 minutes on 18 cores. We suppose that a peer without an id now hides them in most schedules.
+They left the random search, and `ProofStoreTest` has a case that fails with each: a token that needs no holder, a marker that needs none after a stop, and two copies that propose one id.
+Random schedules therefore say little about stop tokens until the simulator aims at them.

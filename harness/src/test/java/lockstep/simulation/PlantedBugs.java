@@ -173,21 +173,6 @@ final class PlantedBugs {
             "handleMismatch(peerId, storedId);",
             ""),
         new PlantedBug(
-            "a stop token needs no holder",
-            "storage.ProofStore",
-            "token.holderIds().size(),",
-            "0,"),
-        new PlantedBug(
-            "a host marker needs no holder of the stop token",
-            "peer.RestartProver",
-            "store.saveStopToken(holderIds, minHolderCount);",
-            "store.saveStopToken(holderIds, 0);"),
-        new PlantedBug(
-            "two copies of a stop token propose the same host id",
-            "storage.ProofStore",
-            "initialHostId, token.hostId(),",
-            "token.hostId() ^ 1, token.hostId(),"),
-        new PlantedBug(
             "a gateway's failure counts as its clients' disconnection",
             "gateway.ForwardedClients",
             "client.close(/* hasDisconnected= */ false)",

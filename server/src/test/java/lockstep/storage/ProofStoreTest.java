@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import lockstep.peer.RestartProver;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,27 @@ class ProofStoreTest {
     assertThat(proof.hostId()).isNotEqualTo(hostId);
     marker.state = null;
     assertThat(restart().shards()).isEmpty();
+  }
+
+  @Test
+  void markerOfAStoppedNodeProvesNothingWithoutAHolder() throws IOException {
+    assertThat(new RestartProver(store).isProven(SHARDS.get(0))).isTrue();
+    new RestartProver(store).saveStopToken(HOLDER_IDS, /* replicaCount= */ 3);
+
+    assertThat(restart().shards()).isEqualTo(SHARDS);
+    assertThat(new RestartProver(store).isProven(SHARDS.get(0))).isFalse();
+  }
+
+  @Test
+  void copiesOfATokenProposeDifferentHostIds() throws IOException {
+    store.saveStopToken(HOLDER_IDS, 1);
+    marker.state = null;
+    RestartProof proof = restart();
+
+    RestartProof copyProof =
+        ProofStore.open(fixture.storage, disk, new MemoryMarker(), random).getProof();
+    assertThat(copyProof.previousHostId()).isEqualTo(proof.previousHostId());
+    assertThat(copyProof.hostId()).isNotEqualTo(proof.hostId());
   }
 
   @Test
