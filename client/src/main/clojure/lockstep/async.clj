@@ -2,7 +2,64 @@
   "Channels that live in a Lockstep cluster and work with clojure.core.async.
 
   A value that is taken stays in the cluster until it is acknowledged with ack!. If the client
-  fails first, another taker gets it. consume and auto-ack acknowledge by themselves."
+  fails first, another taker gets it. consume and auto-ack acknowledge by themselves.
+
+  docs/channels.md is the guide. The following are the details of core.async's own operations.
+
+  Order
+  - A client starts its operations on one channel in the order of their calls. So a put, also in a
+    transaction, follows the client's earlier puts and takes. That matters for a full dropping or
+    sliding buffer, in which an earlier take makes room.
+  - A later operation can pass a transaction or an alts! that has not returned, and a transaction can
+    pass such a poll!. A transaction's put can pass the takes of consume. A transaction that captures
+    channels of several clients follows the operations of only one. Any operation can pass a take
+    whose value would not fit in the client's memory budget.
+  - Puts beyond 7,168 or 8 MiB on one shard wait in the client, as do puts that a shortage of disk or
+    heap refuses. Later operations wait for them, until a round trip has shown that they have no
+    room. Then takes, poll!, get-stats, peek-values and set-buffer! pass them. offer! returns nil, or
+    throws :lockstep/limit-exceeded during a shortage. delete! makes them return false. A transaction
+    waits only if it puts on that channel and acknowledges none of its values.
+  - After close!, the client's earlier puts stay pending, unless it fails as a taker. Those that wait
+    in the client return false if another client closes the channel.
+  - While a client has puts or takes under way on more than 1,024 channels, its transactions wait.
+  - Waiting clients take turns of up to 32 values.
+
+  put! and take! of core.async
+  - Callbacks run in order for each channel, unless on-caller? is false.
+  - put! returns false only if its handle has already seen the channel closed. Without a callback, a
+    value that a closed channel drops is reported to the uncaught exception handler.
+  - A take of a closed channel returns nil once no other client holds a value without itself waiting
+    on a take.
+
+  Cancellation
+  - An interrupt of <!! or alts!! waits until the shard has removed the take: for one round trip, or
+    during an outage until the shard returns or the client is closed. If a value is already under
+    way, the call returns it, and the thread stays interrupted. An unsent take is cancelled at once.
+  - A poll! without an answer by the client's timeout throws :lockstep/outcome-unknown, and so does
+    an alts! whose take clause has none. If it did get a value, that value is redelivered.
+
+  alts!
+  - Without :default and :priority, the first two Lockstep clauses cost a round trip each, and the
+    others wait together. With either option, the first four and each put clause cost one, and the
+    other takes are checked 1,024 at a time.
+  - While a take clause awaits its shard's answer, a thread that would complete a local clause waits.
+  - If a clause's shard has no leader, a call with :default or :priority waits for the election. Once
+    the shard is unreachable, :default throws :lockstep/unavailable, and :priority lets a later clause
+    win. A call with neither option lets other clauses win at once.
+  - A waiting take clause makes room for one value in a dropping or sliding buffer, but reserves no
+    particular value. So it can get a later value than the one that woke it.
+  - The value of a waiting put clause reaches the channel one round trip after there is room for it.
+    Meanwhile poll! can return nil, and a later put that also gets room comes first.
+  - On an unbuffered channel, a put clause throws :lockstep/function-rejected. An offer! that meets
+    a waiting take clause waits until that has won, lost or failed. Other clients can see a take
+    clause as waiting for 20 ms after it has lost.
+
+  Direct linking
+  - Code that was direct-linked before this namespace loaded bypasses its wrappers of core.async. In
+    such code, alts!, alts!! with options, and do-alts throw IllegalStateException on a Lockstep
+    channel, with no effect. Require this namespace there, or pipe the channel to a local one.
+  - <!, >!, <!! and >!! then work like take! and put!: an error goes to the uncaught exception handler
+    while the caller keeps waiting, and an interrupt leaves the operation pending."
   (:require [clojure.core.async :as a]
             [clojure.core.async.impl.protocols :as impl]
             [lockstep.async.adapter :as adapter]
@@ -57,15 +114,24 @@
 
 (defn chan
   "Returns the channel called name, creating it unless it exists. buffer is a size, 0 for an
-  unbuffered channel, or a fixed, dropping or sliding buffer. Throws IllegalArgumentException if the
-  channel exists with another kind of buffer, or another size of a dropping or sliding one. Without
-  buffer, or with nil, it accepts any existing channel, and creates an unbuffered one. Inside
+  unbuffered channel, or a fixed, dropping or sliding buffer. Throws :lockstep/function-rejected if
+  the channel exists with another kind of buffer, or another size of a dropping or sliding one.
+  Unbuffered and promise channels are kinds of their own. An existing fixed buffer keeps its size.
+  Without buffer, or with nil, it accepts any existing channel, and creates an unbuffered one. Inside
   ls/dosync it creates nothing, and a put on an absent channel throws :lockstep/not-found.
 
-  The transducer xform runs in this process, on the puts made through the returned handle. It must
-  be composed of map, filter, remove, keep, mapcat, cat and replace. The outputs of a put are stored
-  together; if one is invalid, or they exceed 4 MiB, the put throws and has no effect.
-  ex-handler is as in clojure.core.async/chan.
+  An unbuffered channel accepts only plain puts and offer!. A put in alts! or ls/dosync, and the move
+  of a dead letter, throw :lockstep/function-rejected there.
+
+  The transducer xform needs a buffer. It runs in this process, on the puts made through the returned
+  handle, which cannot be stored, sent or used in ls/dosync, and does not equal a plain handle. xform
+  must be composed of map, filter, remove, keep, mapcat, cat and replace, or this throws
+  IllegalArgumentException. Write a stateless transducer xf of your own as (mapcat #(into [] xf [%])).
+  Concurrent puts run xform concurrently, and state inside its functions is not detected.
+
+  The outputs of a put enter the buffer together once it has room for one, each with the put's delay
+  and key. If one is nil or cannot be encoded, or they exceed 4 MiB together, the put throws and has
+  no effect. An exception of xform goes to ex-handler, as in clojure.core.async/chan.
 
   The option :ttl-ms, after any of the arguments, is the time after which a new channel is deleted;
   see lockstep.core/set-ttl!.
@@ -96,7 +162,11 @@
   value. Waiting puts enter in their order as far as there is room. An unbuffered channel gets a
   fixed buffer. Throws :lockstep/function-rejected for a promise channel or a subscription, and for
   a dropping or sliding buffer that has more than size values. Not available inside ls/dosync.
-  Returns nil."
+  Returns nil.
+
+  After a fixed buffer has shrunk, puts wait until the backlog is below size. After any other buffer
+  has changed, chan must omit the buffer or state the new one. To change the kind of a buffer, drain
+  and delete the channel, and create it again."
   [^RemoteChannel channel size]
   (check-remote-channel channel)
   (check-argument (and (pos-int? size) (<= size Integer/MAX_VALUE)) "a size from 1 to 2,147,483,647" size)
@@ -105,7 +175,8 @@
 (defn take-batch!
   "Blocks until channel has a value, as <!! does, and returns a vector of it and the values that are
   ready behind it: at most max-count, which is from 1 to 4,096. That takes one or two round trips.
-  Each value needs its own ack!. Returns nil once the channel is closed and has no value left.
+  A batch also ends where the client's memory budget is full. Each value needs its own ack!. Returns
+  nil once the channel is closed and has no value left.
 
   With the option :timeout-ms, it returns an empty vector if no value has arrived by then."
   [^RemoteChannel channel max-count & {:keys [timeout-ms] :as options}]
@@ -124,7 +195,21 @@
   value is the very object that was taken, or a Delivery from deliveries. On the thread of a consume
   handler it can also be equal to that handler's value, until that is settled. Anything else, such
   as a copy or a keyword from a plain take, throws :lockstep/function-rejected. A delivery that is
-  no longer held throws :lockstep/delivery-revoked."
+  no longer held throws :lockstep/delivery-revoked, even if this client has got the value again.
+
+  An unboxed number, an enum constant and an empty collection identify no delivery either. Once a
+  handler's delivery is settled, or held? was false for it in a transaction, even held? throws for a
+  value that is merely equal. The object of a handler that has succeeded counts as a copy once the
+  client has handled 1,024 more values.
+
+  Inside ls/dosync:
+  - The object can be at any depth in what the transaction captures, including Vars. It stays one
+    object there, so identical? tells equal values apart.
+  - It can come from any client of the cluster in this process. If a transaction captures more held
+    values than its 2,048 keys allow, it can use only the first of them.
+  - Capture channel too. Otherwise the acknowledgement takes another round between shards.
+  - If a handler's transaction does not capture the handler's object, an equal value must have at
+    most 64 KiB. Above 64 bytes the transaction must also capture channel."
   [^ChannelHandle channel value]
   (check-channel channel)
   (.acknowledge channel value))
@@ -141,7 +226,8 @@
   :max-attempts, the value goes to :dead-letter.
 
   With the option :delay-ms, no taker gets the value for at least that long, while later values are
-  delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days."
+  delivered. The cluster keeps the delay, so it outlasts this client. The limit is 365 days. Values
+  whose delay has ended are delivered by their due time, and alternate with the buffered values."
   [^RemoteChannel channel value & {:keys [delay-ms] :as options}]
   (check-remote-channel channel)
   (check-argument (every? #{:delay-ms} (keys options)) "no option other than :delay-ms" options)
@@ -154,13 +240,31 @@
   while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
   :lockstep/limit-exceeded if a server that is short of disk or heap refuses the put.
 
-  channel can be a topic. Such a put never waits for room, and cannot have a delay.
+  An interrupt withdraws a waiting put, which throws :lockstep/unavailable, or
+  :lockstep/outcome-unknown if the shard does not answer within 5 s.
+
+  A transaction waits for room behind the puts that were waiting before it, for at most the client's
+  timeout. Later puts then leave room for it, also while it waits for another channel, unless a taker
+  would starve. If it acknowledges a value of channel, it does not wait, and can overfill the buffer.
+
+  channel can be a topic. Such a put never waits for room, cannot have a delay, and throws
+  :lockstep/not-found if the topic is deleted. Outside a transaction it waits for the transactions
+  that put with its key.
 
   Options:
     :delay-ms  the value joins the end of the queue after at least that long (at most 365 days)
     :key       values with an equal key are held one at a time, by all takers together, in the
                order in which they joined the queue. A key is a string, keyword, symbol, integer,
-               boolean, character, enum constant, UUID or handle, or a collection of those"
+               boolean, character, enum constant, UUID or handle, or a collection of those, of at
+               most 512 encoded bytes. Keys are compared by =, and nil is no key
+
+  A put with options waits for room like any other, and the options count toward the value's 4 MiB.
+  A delay starts when the channel accepts the value. At its end the value joins the queue even if a
+  fixed buffer is full. A key takes about 120 bytes of each replica's heap while it has a value.
+
+  A closed channel ends only after its delayed and blocked values were taken. The first 1,048,576 of
+  them take no room. Further ones make producers wait, or are dropped by a dropping or sliding buffer.
+  Otherwise a buffer can drop such a value only as a delayed put that has joined the queue."
   ([^ChannelHandle channel value]
    (check-channel channel)
    (.putInTransaction channel value))
@@ -180,7 +284,12 @@
 (defn get-failure
   "Returns why consume gave up on the held dead letter value, or nil for any other value: a map of
   :error (the last exception), :attempts, :channel (the name of the channel that it came from) and,
-  if it was put with one, :key."
+  if it was put with one, :key. It is also nil if these would take the value over 4 MiB.
+
+  An exception that exceeds 32 KiB, cannot be encoded or holds a handle of another cluster becomes a
+  RuntimeException with its class name and message. A key with such a handle is left out. :error is
+  :lockstep/delivery-revoked if the last taker failed or gave the value back, and
+  :lockstep/limit-exceeded if the move had to wait during a shortage of disk or heap."
   [^RemoteChannel channel value]
   (check-remote-channel channel)
   (when-let [failure (.getFailure (.getDelivery channel value))]
@@ -190,7 +299,8 @@
       (some? (.key failure)) (assoc :key (.key failure)))))
 
 (defn delivery-count
-  "Returns how many times the held value has been delivered, starting at 1."
+  "Returns how many times the held value has been delivered, starting at 1. A delivery to a client
+  that failed counts even if that client never received it. Not available inside ls/dosync."
   [^RemoteChannel channel value]
   (check-remote-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
@@ -205,10 +315,20 @@
 (defn get-stats
   "Asks the shard for the backlog of channel. Not available inside ls/dosync. Returns a map of:
     :buffered       values that wait for a taker, or for an earlier value of their :key
-    :delayed        values that were put or given back with a delay
+    :delayed        delayed puts until they are due, and values that were given back with a delay
+                    until they are taken
     :held           values that were taken and are not acknowledged yet
     :takers         clients that wait on a take or hold a value
-    :oldest-age-ms  the time since the oldest buffered value joined the queue, or 0"
+    :oldest-age-ms  the time since the oldest buffered value joined the queue, or 0. It can be too
+                    high by 100 ms or 5%, and too low by 10 s for each change of leader. Time
+                    without a leader does not count
+
+  Puts that wait for room are not counted. For a subscription, the counts are the sums over its
+  partitions, each at its own instant, and :takers is the highest count of any partition.
+
+  It takes one commit, whatever the backlog, and throws :lockstep/not-found if channel is absent. It
+  reflects every acknowledgement that has returned, so it waits while an unreachable shard may have
+  acknowledged one of the values. `lockstep inspect` and the metrics do not wait."
   [^RemoteChannel channel]
   (check-remote-channel channel)
   (.readStatistics channel (reify Function (apply [_ statistics] (convert-statistics statistics)))))
@@ -219,9 +339,14 @@
     :value     a copy, which ack! does not accept. If this process cannot decode it, the map has
                the exception as :error, in place of :value and :key
     :key       the ordering key, or nil
-    :age-ms    the time since the value joined the queue, or was put with a delay
+    :age-ms    the time since the value joined the queue, or was put with a delay, as precise as
+               :oldest-age-ms of get-stats. A subscription's held and delayed values count from
+               when they were loaded into the heap
     :attempts  its deliveries so far, including a present one
-    :holder    the :name of the client that holds it, or else that client's address, or nil
+    :holder    the :name of the client that holds it, or else that client's address. It is nil
+               until a client without a :name has reached a new leader
+
+  It waits for an unreachable shard as get-stats does.
 
   Options:
     :state  :held, :buffered (the default) or :delayed, as in get-stats
@@ -247,7 +372,10 @@
   "Returns a port for the same channel whose takes yield a Delivery, and whose consume handler gets
   one. deref gives its value. ack!, nack! and held? accept it on any thread and inside ls/dosync,
   also for a value without an identity of its own, such as a keyword or a boolean. A stored copy of
-  the port yields plain values."
+  the port yields plain values.
+
+  A Delivery cannot be stored or sent. A shipped function sees it as a DeliveryHandle, and is refused
+  if it names the class Delivery, or calls nack!, delivery-count or get-failure."
   [^RemoteChannel channel]
   (check-remote-channel channel)
   (.withDeliveries channel))
@@ -298,7 +426,8 @@
   "Calls handler on each value of channel, on threads that may block. The value is acknowledged when
   handler returns, unless handler did so. If handler throws, the value is given back with a delay
   that doubles with each attempt, as by nack!. A handler that returns a future, a promise or a
-  CompletionStage ends when that does. One that returns a channel, as of a go block, has failed.
+  CompletionStage ends when that does. One that returns a channel, as of a go block, has failed,
+  unless it has already called ack! or nack!.
 
   Returns a Closeable. Closing stops taking and waits for the running handlers, for at most the
   client's timeout, which :on-error is then told. The consumer also ends when the channel is closed
@@ -318,7 +447,48 @@
     :retry-delay-ms  the first delay (default 100); it grows to 30 s
     :on-error        called with each exception of handler or of the consumer itself (default: the
                      uncaught exception handler)
-    :thread-factory  a ThreadFactory for the handlers, such as (.factory (Thread/ofVirtual))"
+    :thread-factory  a ThreadFactory for the handlers, such as (.factory (Thread/ofVirtual))
+
+  Results of handler
+  - The value of a future or a promise is awaited on the handler's thread, and is then treated as the
+    handler's result. That of a CompletionStage is ignored, so chain further work with thenCompose.
+  - A lazy sequence or a delay is not realized.
+  - With :on-failure, the default :on-error skips the exceptions that :on-failure gets.
+  - An ack! that started before :timeout-ms ended decides the attempt. The first 256 handlers that
+    still run after their timeout do not count against :concurrency.
+
+  Attempts
+  - A value uses an attempt when its handler fails, when it cannot be decoded, when nack! gives it
+    back, and when its worker fails after the attempt has started. A value that was only prefetched,
+    or taken without consume, uses none if its client fails.
+  - With limited attempts, and for every redelivery, the start of an attempt is committed before
+    handler is called. That round trip counts against :concurrency.
+  - An unreachable shard, a quota or a shortage of disk or heap uses no attempt. The value is delayed
+    for up to 30 s, and :on-error gets the first such error.
+
+  Dead letters
+  - A dead letter is the value as it was put, without its ordering key. To discard dead letters, pass
+    a channel with a dropping buffer. A handle with a transducer is refused.
+  - A local channel, or one of another client, gets a put before the acknowledgement.
+  - A value that this process cannot decode moves only to a Lockstep channel of the same cluster, and
+    one that holds a handle moves to no other cluster. A value that cannot move, also because the
+    target is full, closed or unavailable, stays delayed in channel, and :on-error is told.
+
+  Prefetching
+  - Other workers cannot get prefetched values. They use at most half of the client's memory budget
+    for taken values.
+  - Unless :concurrency is 1 without :prefetch, a handler's own ack! or nack! already fetches the next
+    value. If no handler is free within 50 to 100 ms, that value returns to its position with its
+    delivery count unchanged. It was taken all the same: its put on an unbuffered channel has
+    succeeded, and a sliding buffer does not drop it.
+
+  Closing
+  - close does not wait for handlers that have timed out. After the client's timeout it returns
+    normally, :on-error gets a TimeoutException, and (.getCompletion consumer) is not done yet.
+  - In a handler, :on-error or :on-failure, close returns at once. In a future or a Lockstep stage that
+    a handler has returned, it waits for the other handlers and then for 200 ms. In a stage on an
+    executor of your own it waits for the client's timeout, so call (.stop consumer) there.
+  - If such code goes on to close the client, its own value is delivered again."
   ^ChannelConsumer [^RemoteChannel channel handler & {:as options}]
   (check-remote-channel channel)
   (check-argument (ifn? handler) "a function as the handler" handler)
@@ -335,7 +505,19 @@
     :partitions    1 to 256 (default: the number of shards). The key of a put selects one
     :retention-ms  how long acknowledged values stay while there is room (default: a day)
     :max-bytes     deletes the oldest values above this size, even if a subscription needs them. Its
-                   takes then throw :lockstep/lagged until seek!"
+                   takes then throw :lockstep/lagged until seek!
+
+  Each partition gets an equal share of :max-bytes, and counts 12 bytes more for each value. When a
+  partition deletes values that a subscription needs, it revokes that subscription's deliveries. A
+  client can still take from other partitions until it has heard from that one.
+
+  A transaction's put needs only the shard of its key's partition. If the key is the handle of an atom
+  or a ref, and :partitions is a multiple of the shard count, that is the shard of the handle's name.
+  ls/dosync predicts a key that is a captured value or a selection from one. Any other key can cost a
+  second run.
+
+  Not available inside ls/dosync, which must capture the topic. A differing option throws
+  :lockstep/function-rejected."
   ^RemoteTopic [^LockstepClient client name & {:as options}]
   (check-client-and-name client name)
   (.openTopic (.getChannels client) name (topics/convert-options options)))
@@ -346,14 +528,32 @@
   the order of their commits.
 
   The option :from is :earliest (the default), :latest or an instant. An existing subscription keeps
-  its position."
+  its position. An instant is compared with the time at which a value reached its partition, by the
+  clock of that partition's leader. A future instant acts as :latest.
+
+  poll!, and alts! with :default or :priority, try the partitions in turn. So they take a round trip
+  for each partition of an empty subscription, and wait for an unreachable shard.
+
+  The servers keep a window of the next values in the heap: 8 MiB divided among the partitions, and
+  at most 2 MiB each, or four times that while all its values are held. It is filled only while the
+  subscription has takers. After 30 s without them, or during a shortage of heap, it keeps only the
+  unacknowledged values before its last delivery. Each partition also keeps its newest 64 KiB there.
+
+  Each shard loads values from disk, and those larger than a window, within an equal share of a
+  quarter of max-state-size. A subscription may use what is left of that, and always one partition's
+  window plus one value. Beyond that its partitions take turns as it acknowledges, and poll! gets nil.
+
+  Subscriptions that lag share 8 to 256 MiB/s of disk reads on each leading server, besides the rate
+  of their topics' puts. That rate starts at 16 MiB/s, and falls while the server is short of CPU or
+  its commits are delayed. Polls and seeks do not wait for it."
   ^RemoteChannel [^RemoteTopic topic name & {:as options}]
   (check-topic-and-name topic name)
   (.subscribe topic name (topics/convert-start options)))
 
 (defn seek!
   "Continues subscription from position: :earliest, :latest, or an instant, which selects the values
-  that were put from then on. Revokes the deliveries that are held. Returns nil."
+  that were put from then on. Revokes the deliveries that are held. Waiting takes and consumers
+  continue from position. Returns nil."
   [^RemoteChannel subscription position]
   (check-remote-channel subscription)
   (.seek subscription (topics/convert-position position)))

@@ -286,7 +286,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
         Delivery::ignoreResult);
   }
 
-  /** Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. */
+  /**
+   * Puts {@code value}, waiting while the buffer is full. Returns false if it is closed. An
+   * interrupt withdraws a waiting put, which throws {@code UNAVAILABLE}, or {@code OUTCOME_UNKNOWN}
+   * if the shard does not answer within 5 s.
+   */
   public boolean put(T value) {
     return put(value, PutOptions.DEFAULTS);
   }
@@ -321,7 +325,10 @@ public final class RemoteChannel<T> implements ChannelHandle {
     return writer.putAndWait(value, options, /* acceptsRefusal= */ true);
   }
 
-  /** Waits for a value. Returns null once the channel is closed and has none left. */
+  /**
+   * Waits for a value. Returns null once the channel is closed and has none left. If a value is
+   * already under way at an interrupt, this returns it, and the thread stays interrupted.
+   */
   public @Nullable Delivery<T> take() throws InterruptedException {
     return take(Duration.ofNanos(Long.MAX_VALUE));
   }
@@ -398,6 +405,11 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /**
    * Like {@link #take()}. Cancelling the future, or a timeout on it, withdraws the take, which
    * waits for the shard. If {@code cancel} returns false, the future has a result to handle.
+   *
+   * <p>{@code cancel}, {@code complete} and {@code completeExceptionally} block for one round trip,
+   * or during an outage until the shard returns or the client is closed. {@code completeAsync},
+   * {@code obtrudeValue} and {@code obtrudeException} cannot wait, so they throw {@link
+   * UnsupportedOperationException}.
    */
   public CompletableFuture<@Nullable Delivery<T>> takeAsync() {
     return TakeFuture.startTake(this);
