@@ -55,6 +55,42 @@ verification and commit:
 The first row includes 16 calls that failed early because of the bug below. The 50 ms target holds for
 ordinary functions and not for a library of that size; neither was measured on an idle machine.
 
+### Capture, the first call and the start of a test cluster
+
+Measured with JDK 17 on a shared 32-core AMD EPYC at a load average above 60, so these are upper bounds.
+
+| Function | Capture and encoding of a warm call | Capture of a new function (CPU time) |
+|---|---|---|
+| `inc` | 0.19 µs | |
+| closure with two helper functions | 0.64 µs | 6 to 13 ms |
+| closure that calls a protocol on a record | 1.6 µs | 12 to 34 ms |
+
+Loading the agent takes about 0.4 s of CPU time, on a background thread. A process's first `connect`
+waits for it, for at most 1 s.
+
+```sh
+mvn -q -DskipTests package
+java -cp "harness/target/classes:$(cat harness/target/classpath.txt)" org.openjdk.jmh.Main Capture
+```
+
+The first `swap!` of a new function also installs and loads its bundle. The table shows five runs
+each, with an in-process cluster of three servers, on 10 cores of the same machine that other jobs
+also used.
+
+| Measurement | Wall-clock time |
+|---|---|
+| First call of a new function, median of 30 | 11 to 12 ms |
+| The slowest of those 30 | 13 to 18 ms |
+| First function of a process, right after the cluster started | 24 to 46 ms |
+| `lockstep.testing/start-cluster` in a cold JVM | 1.0 to 1.1 s |
+| The same, counted from the start of the JVM | 1.9 to 2.2 s |
+
+```sh
+class_path="$(bin/lockstep classpath --testing):harness/src/main/clojure"
+java -cp "$class_path" clojure.main -m lockstep.benchmark.first-call
+java -cp "$class_path" clojure.main -m lockstep.benchmark.cluster-startup
+```
+
 ## What failed
 
 - **Built-in classes were recognized by name and code source.** In the sandbox no class has a code

@@ -6,7 +6,76 @@
   server, so they must be pure.
 
   An operation resends itself across failovers and takes effect at most once. Lockstep's own errors
-  are `ex-info` with a `:type`. After any of them but `:lockstep/outcome-unknown`, nothing changed."
+  are `ex-info` with a `:type`. After any of them but `:lockstep/outcome-unknown`, nothing changed.
+
+  docs/clojure.md and docs/function-shipping.md are the guides. The following are the rare cases.
+
+  Interrupts
+  - An interrupted operation completes as usual if it is answered within 5 s. Otherwise a write throws
+    `:lockstep/outcome-unknown`, and a read `:lockstep/unavailable`. An operation that starts in an
+    interrupted thread runs as usual. The thread always stays interrupted.
+
+  Atoms and refs
+  - `compare-and-set!` matches `(int 3)` with `3`, and an exact copy of a value that holds an array, a
+    pattern or NaN.
+  - Each of the two values that `swap-vals!` returns can have 4 MiB.
+  - An infinite lazy sequence in a value throws `:lockstep/limit-exceeded`. One that throws aborts the
+    operation.
+  - In a transaction, an atom's validator runs at each operation, and its watches get one event.
+  - `type` and printing ignore the `:type` metadata of a handle.
+
+  Watches
+  - A watch gets the commits between the return of `add-watch` and the call of `remove-watch`, which
+    waits for their events. If the shard is unavailable for the client's timeout, the watch ends
+    without them, and the uncaught exception handler gets `:lockstep/unavailable`.
+  - `:lockstep/watch-skipped` is also reported if a watch cannot tell whether it missed a commit.
+
+  Validators and stored comparators
+  - A validator keeps the Var values, dynamic bindings, specs, log levels, time zone and locale from
+    when it was set. Its taps and log entries go to the client that writes.
+  - A validator from release 0.3 or earlier uses the time zone and locale of each writer, and such a
+    comparator those of the process that runs it.
+  - One that a shipped function creates must be a `fn`, or come from `comp`, `comparator`,
+    `complement`, `constantly`, `every-pred`, `fnil`, `juxt`, `memoize`, `partial` or `some-fn`.
+  - A client runs the comparator of a sorted collection that it reads in a sandbox of its own.
+
+  What a shipped function captures
+  - A redefined Var of `clojure.core` travels by value. The bindings include `*math-context*` and the
+    print settings. A `bound-fn` travels without those that identify its handler or local transaction.
+  - An object that a call reaches several times is one object on the server. Strings, numbers and
+    immutable collections are copied by value instead, unless they are records or identify a delivery.
+  - A captured immutable collection of 64 or more elements, without functions or mutable objects,
+    moves into the bundle once 64 calls of one function have sent that very object, and 1 MiB in all.
+    A process does this for at most 64 collections and 4 MiB at a time.
+  - The application's methods of `print-method` and `print-dup` run if the code names `str`, `format`,
+    `join` or a printing function. Otherwise printing such a value is refused. So is a method that is
+    impure, that is for a `deftype`, or that a value other than a record only inherits.
+  - Using an `extend-type` of `CollReduce`, `IKVReduce`, `InternalReduce` or `Inst` is refused. Inline
+    implementations work.
+  - A `DateTimeFormatter` with resolver fields is refused. Inside a function, only `padNext` is
+    unavailable for building one.
+
+  Specs
+  - A registry of up to 512 specs travels whole, with the `check-asserts` setting. Of a larger one, a
+    bundle has the namespaces whose keywords its code and its specs name, and the server requests any
+    other when a run needs it. A stored validator cannot, and refuses the write with the spec's name.
+  - A spec that cannot be shipped fails only the calls that use it. Listing the registry is refused.
+
+  Taps and log entries
+  - A run that is repeated emits nothing. After an unknown outcome, `resolve-outcome` emits them.
+  - Entries go to the caller's `*logger-factory*`. A level that it disables evaluates no arguments.
+  - A warning is logged about outputs beyond 1,024. Beyond 512 KiB in all, or without an encoding, a
+    value becomes a short string. Neither fails the call.
+
+  Calls that are repeated with a missing class
+  - The class of a stored Clojure record is needed for a method of an interface such as `Comparable`,
+    an overridden `toString`, or a conversion to a primitive field. Decoding needs that of a Java
+    record, an enum constant, an application's array or exception, or a record of format 1. A dynamic
+    binding that only a stored comparator reads is requested in the same way.
+  - The repeated call has the captured values, bindings and Var roots of the first. An asynchronous
+    call is refused if a static field or a mutable object in a Var has changed since it returned.
+  - The asynchronous calls of one thread on one atom are repeated in their order. If a later one needed
+    no class and has already taken effect, the earlier one is refused."
   (:refer-clojure :exclude [atom dosync ref])
   (:require [clojure.string :as string]
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]
@@ -156,7 +225,10 @@
 
   An object that exists throughout a use appears exactly once, and any other at most once. Each value
   was current at some time during the use. For the values of one instant, pass a result of `snapshot`
-  or `open-backup` as `source`, instead of a client."
+  or `open-backup` as `source`, instead of a client.
+
+  If this process cannot decode a value, only reading that element of its entry throws. The client
+  holds five pages, each of up to 256 KiB plus one value, and its timeout applies to each page."
   [source prefix]
   (check-argument (or (instance? LockstepClient source) (instance? Snapshot source))
                   "a client from ls/connect or a snapshot" source)
@@ -172,7 +244,17 @@
   every shard, and locks no key. The result is thread-safe and `Closeable`.
 
   The servers keep the values that are overwritten while it is open. Once it is closed, expired or
-  dropped by a server, a read throws `:lockstep/snapshot-lost`.
+  dropped by a server, a read throws `:lockstep/snapshot-lost`. It survives a failover, unless the
+  new leader has restarted or joined since. That of a process that dies stays until it expires.
+
+  `get-value` needs only the shard of its object, and `scan` needs all. Permissions apply to both.
+
+  Opening pauses all shards for one round trip between servers. If a server fails just then, the
+  others resume after 50 to 100 ms, or on a slow network after the failure timeout. The instants of
+  snapshots are at least 100 ms and ten pauses apart, and snapshots of 256 instants can be open.
+
+  At that limit, or that of memory, a new snapshot displaces those of another principal that holds at
+  least twice as much as the caller's would. Without TLS, all clients are one principal.
 
   Options:
     :ttl-ms  the time after which it expires (default 300000, at most 3600000)"
@@ -184,7 +266,10 @@
 (defn open-backup
   "As `snapshot`, for the atoms and refs in a file from `lockstep backup`. The handles are the live ones
   of `client`. It does not expire, and contacts no server. It needs the library
-  lockstep/lockstep-server, unless the class path is from `lockstep classpath`."
+  lockstep/lockstep-server, unless the class path is from `lockstep classpath`.
+
+  It loads one shard at a time, and keeps the objects in a temporary file until it is closed. A damaged
+  file throws an `IOException`."
   ^Snapshot [client path]
   (check-argument (instance? LockstepClient client) "a client from ls/connect" client)
   (check-argument (path? path) "the path of a backup file" path)
@@ -221,7 +306,14 @@
   `alter`, `commute`, `ref-set` and `ensure` work as in Clojure, also in the functions that `body`
   calls. Operations on Lockstep atoms, creating and deleting objects, `lockstep.async/ack!` and
   `lockstep.async/put!` are part of the transaction too. A nested `dosync` joins it. If `body` or a
-  validator throws, nothing changes."
+  validator throws, nothing changes.
+
+  The client predicts the objects that `body` uses, which affects only latency:
+  - A handle that a helper function selects or builds costs a second run. It also costs a round
+    between shards until a few calls of that code have needed it.
+  - A captured handle that is often unused, as in a rare branch, costs a round when it is used.
+  - A loop over n handles of a large collection costs one or two rounds, or O(log n) if the last run
+    of that code used fewer."
   [& body]
   (prediction/expand-transaction `Transactions/run &env body))
 
@@ -235,7 +327,8 @@
 
 (defn swap-async!
   "As `swap!`, but returns a `CompletableFuture` of the new value. The calls of one thread on one
-  atom take effect in order, unless they fail."
+  atom take effect in order, unless they fail. As in all asynchronous forms, a bad argument or a
+  function that cannot be shipped throws at once."
   ^CompletableFuture [handle f & arguments]
   (check-atom handle)
   (execute-async handle Procedure/SWAP (cons f arguments)))

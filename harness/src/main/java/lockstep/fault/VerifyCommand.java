@@ -38,7 +38,15 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code verify}: runs fault scenarios on real processes, and prints one line for each. */
+/**
+ * {@code verify}: runs fault scenarios on real processes, and prints one line for each.
+ *
+ * <p>Clients use the public API, and write each operation to a file before sending it, and its
+ * outcome afterwards. A scenario ends by emptying the channels, reading every key and running the
+ * history checkers. It also fails if a process exits by itself, or a surviving client cannot
+ * resolve an outcome. Cuts come from a TCP relay that holds data back without closing connections.
+ * The exit status is 1 if any scenario failed.
+ */
 @Command(
     name = "verify",
     description = "Run fault scenarios on real processes and check the recorded history.")

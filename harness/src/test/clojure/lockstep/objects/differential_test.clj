@@ -3,7 +3,9 @@
   exception of every statement, the final state and the events of watches.
 
   The run on Clojure models two documented differences: `compare-and-set!` compares by `=`, and a
-  transaction includes its writes to atoms."
+  transaction includes its writes to atoms.
+
+  -Dlockstep.differential.programs=200 runs more programs than the default."
   (:require [clojure.test :refer [deftest is use-fixtures]]
             [clojure.walk :as walk]
             [lockstep.core :as ls]

@@ -36,6 +36,8 @@ class DocumentationTest {
         "README.md",
         "docs/tutorial.md",
         "docs/recipes.md",
+        "docs/clojure.md",
+        "docs/function-shipping.md",
         "docs/channels.md",
         "docs/snapshots.md",
         "docs/topics.md"

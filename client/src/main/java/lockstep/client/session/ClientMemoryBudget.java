@@ -9,6 +9,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The heap that clients may use for work in progress. Each kind of use has its own share, so that
  * puts on a full channel cannot starve the takes and transactions that drain it. Thread-safe.
+ *
+ * <p>Each share is a twelfth of the heap. An item counts with its encoded size plus {@link
+ * #OVERHEAD_BYTES}, and a taken value with its estimated decoded size. Results that wait for a
+ * callback thread count as pending operations.
+ *
+ * <p>While the share of taken values is full, waiting takes get no value, and are refused after 10
+ * s. A value that arrives then goes back to its shard, and is redelivered with a higher delivery
+ * count. Once the watched values alone take twice their share, a watch whose value grows reports
+ * {@code LIMIT_EXCEEDED} to the uncaught exception handler, and waits until the value fits.
+ *
+ * <p>A full share still admits a holder that uses less than an eighth of what is left of its
+ * reserve. What one holder uses beyond the whole share, through waiting puts or values that grow
+ * when they are decoded, does not reduce the reserve.
  */
 public final class ClientMemoryBudget {
   /** The estimated heap use of an operation or an event, apart from its payload. */

@@ -4,7 +4,13 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The limit on the allocation of one run, and its share of the heap. Any thread can check them. */
+/**
+ * The limit on the allocation of one run, and its share of the heap. Any thread can check them.
+ *
+ * <p>A run also checks them itself, before a large array and at its first step after a garbage
+ * collection, so it cannot fill the heap while the {@link Watchdog} gets no core. The concurrent
+ * runs may together allocate up to a third of the heap.
+ */
 final class AllocationLimits {
   /** A run checks itself after this much allocation. Smaller runs do not divide the heap. */
   static final int CHECK_INTERVAL_BYTES = 1 << 20;

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces identity hashes with numbers from {@link RunEnvironment}, so that a set of functions,
  * arrays or local atoms has the same order in every run. An object keeps its hash for its lifetime.
+ *
+ * <p>If a JDK collection or {@code format} has hashed or printed the real identity of an array, a
+ * pattern, an exception or a plain {@code Object}, the call is refused instead of running again.
  */
 public final class RepeatableIdentity {
   private static final String OBJECT = "java.lang.Object";

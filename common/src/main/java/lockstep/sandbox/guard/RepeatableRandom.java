@@ -5,7 +5,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 
-/** Replaces the allowed sources of random numbers with the stream of {@link RunEnvironment}. */
+/**
+ * Replaces the allowed sources of random numbers with the stream of {@link RunEnvironment}.
+ *
+ * <p>Different calls have independent streams. UUIDs come from SHA-256 of a unique 128-bit seed.
+ */
 public final class RepeatableRandom {
   private RepeatableRandom() {}
 

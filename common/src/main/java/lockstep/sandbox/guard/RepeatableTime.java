@@ -16,7 +16,12 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.concurrent.TimeUnit;
 
-/** Replaces the allowed sources of time with the clock of {@link RunEnvironment}. */
+/**
+ * Replaces the allowed sources of time with the clock of {@link RunEnvironment}.
+ *
+ * <p>A further run gets the readings of the earlier runs, in order, and then new ones. {@code
+ * nanoTime} counts from the epoch.
+ */
 @SuppressWarnings("JavaTimeDefaultTimeZone") // As in the replaced methods.
 public final class RepeatableTime {
   private static final String CLOCK = "java.time.Clock";

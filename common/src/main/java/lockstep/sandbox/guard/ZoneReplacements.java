@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the allowed methods that read the default time zone, so that they use the caller's.
  * Where only the JDK can apply a zone to a {@link Date}, a run is refused unless both are the same.
+ *
+ * <p>Those cases are creating a {@code Date} or an SQL date from fields or from a string, and
+ * printing a {@code Date} inside a Java collection, an {@code Optional}, an {@code
+ * AtomicReference}, an {@code AssertionError}, a Java record or a Java string concatenation. Here,
+ * {@code toString} of a {@code java.sql.Date} prints all digits of a year above 9999, where the JDK
+ * prints four.
  */
 @SuppressWarnings("JavaUtilDate")
 public final class ZoneReplacements {

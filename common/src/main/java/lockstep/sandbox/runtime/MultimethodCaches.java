@@ -9,7 +9,12 @@ import clojure.lang.Symbol;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the cache of each multimethod, which outlives the calls and counts against no pool. */
+/**
+ * Bounds the cache of each multimethod, which outlives the calls and counts against no pool.
+ *
+ * <p>Only small scalars and short vectors of them are cached. Other dispatch values cost more
+ * steps.
+ */
 public final class MultimethodCaches {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_ELEMENT_COUNT = 4;

@@ -27,6 +27,10 @@ import lockstep.shard.ShardStatistics;
 /**
  * Client processes start, and are killed with requests in flight. Sessions, retained results, live
  * heap and disk use must not grow from the middle third of the run to its last third.
+ *
+ * <p>The peaks of sessions, results and disk use may grow by 25%, and the live heap by 10%, plus a
+ * small allowance. All sessions must then expire. A run below 30 minutes uses a session timeout of
+ * a tenth of its duration. It needs the JDK's {@code jcmd}.
  */
 public final class ChurnScenario implements Scenario {
   private static final int DEFAULT_SESSION_TIMEOUT_SECONDS = 180;

@@ -20,6 +20,8 @@ import lockstep.local.LocalCluster;
 /**
  * One counter takes swaps and reads while its leader is killed, frozen and cut off in turn. Every
  * swap must succeed, and the results must be exactly 1 to n.
+ *
+ * <p>With {@code --full}, the rate must also hold.
  */
 public final class HotCounterScenario implements Scenario {
   private static final int CLIENT_COUNT = 4;

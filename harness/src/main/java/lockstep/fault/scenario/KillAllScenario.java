@@ -10,6 +10,8 @@ import lockstep.local.LocalCluster;
  * All servers are killed at once under the mixed workload, and restarted. The clients carry on with
  * their sessions, deliveries and watches. Unsynced writes survive in the page cache, so this is a
  * crash and not a power loss.
+ *
+ * <p>No value may be redelivered, and no watch event skipped.
  */
 public final class KillAllScenario implements Scenario {
   @Override

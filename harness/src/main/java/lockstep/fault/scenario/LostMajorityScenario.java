@@ -21,6 +21,9 @@ import lockstep.local.LocalCluster;
  * Of five servers, one is killed and one frozen. The shards that had replicas on both must answer
  * nothing. The others must keep their latency, for a new client too, while transactions that touch
  * both kinds of shard are pending.
+ *
+ * <p>With {@code --full}, p50 and p99 of the other shards must stay within twice their value plus
+ * 10 ms.
  */
 public final class LostMajorityScenario implements Scenario {
   private static final int SERVER_COUNT = 5;

@@ -32,6 +32,8 @@ import lockstep.local.LocalCluster;
  * Under the dispatch job and the mixed workload, the cluster grows from 3 to 7 servers and shrinks
  * to 5. One server is then destroyed, the others rebuild its replicas, and each is restarted with
  * SIGTERM. The small size has two servers fewer after growing and one fewer after shrinking.
+ *
+ * <p>The dispatch audit must pass. With {@code --full}, no task may be later than 1 s.
  */
 public final class MembershipScenario implements Scenario {
   private static final int INITIAL_NODE_COUNT = 3;

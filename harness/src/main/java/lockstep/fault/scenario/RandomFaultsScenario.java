@@ -15,7 +15,12 @@ import lockstep.fault.run.ScenarioRun;
 import lockstep.fault.run.ScenarioSettings;
 import lockstep.local.LocalCluster;
 
-/** The mixed workload under a seeded sequence of faults, two at a time in half of the rounds. */
+/**
+ * The mixed workload under a seeded sequence of faults, two at a time in half of the rounds.
+ *
+ * <p>The faults are kills, SIGTERM, freezes, empty disks, one-way and partial cuts, and client
+ * faults. The seed selects them, but their timing does not replay exactly.
+ */
 public final class RandomFaultsScenario implements Scenario {
   private static final int MAX_FAULT_MILLIS = 4000;
   private static final long PAUSE_MILLIS = 1000;

@@ -20,6 +20,8 @@ import lockstep.local.LocalCluster;
  * A worker holds every task of a channel, and is then killed, frozen, paused or slow. Each case has
  * its own channel and a healthy worker that waits on it. The checkers allow a redelivery only after
  * the kill and the freeze.
+ *
+ * <p>The frozen worker must be refused. With {@code --full}, the tasks must be done within 10 s.
  */
 public final class WorkerFailureScenario implements Scenario {
   private static final double MAX_RECOVERY_SECONDS = 10;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The loaded bundles, bounded in count and memory. Eviction is by the second-chance algorithm, so
  * that a lookup takes no lock and rarely writes.
+ *
+ * <p>The bounds are {@code max-loaded-bundles} and 8% of the heap, which includes decoded
+ * constants.
  */
 final class BundleCache {
   /** A bundle that is either linked or refused. */

@@ -9,6 +9,9 @@ import lockstep.sandbox.guard.WeakIdentityMap;
 /**
  * Counts how often each call has waited for a bundle, so that a call ends although other loads keep
  * evicting its code. Thread-safe.
+ *
+ * <p>A call fails with {@code :lockstep/limit-exceeded} if it has loaded one of its bundles four
+ * times, and other calls have evicted it again.
  */
 final class BundleReloads {
   private static final int MAX_LOAD_COUNT = 4;
