@@ -17,6 +17,10 @@ import lockstep.storage.WriteAheadLog;
  * of the state, and at least {@link NodeOptions#minWalBytes}. The budget is smaller on a disk with
  * little space, and if the entries are so small that their positions would fill the heap. Runs on
  * the control loop.
+ *
+ * <p>The budget is at most a third of what the log could use, and at least one segment. For a live
+ * follower that lags, the log is kept up to 1.5 budgets or {@link #FOLLOWER_STATE_MULTIPLE} times
+ * the state, whichever is more.
  */
 final class WalCompactor {
   /** A shard is checkpointed early at this fraction of the minimum, to bound its reload time. */

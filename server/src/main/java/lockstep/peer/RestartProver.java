@@ -19,6 +19,30 @@ import org.jspecify.annotations.Nullable;
  * that the proof does not name may belong to a run that the disk lacks, so it voids the proof. A
  * peer with no id may have lost such an id, so it confirms nothing. RestartProofModel checks these
  * rules. Runs on the control loop, unless noted.
+ *
+ * <p>A host marker knows only its own host, so a start without one draws a random host id. Peers
+ * keep the ids only in memory, so a server that was stopped during a {@code force} confirms no disk
+ * from before it. A disk that is behind its marker is quarantined, unless it has run on another
+ * host since, which only leaves it without a proof. These rules exclude a false proof:
+ *
+ * <ul>
+ *   <li>A proof lists only shards that were proven, or were verified with a synced log. Otherwise a
+ *       replica that is still waiting could prove itself by restarting.
+ *   <li>The disk may have run on a second host before an old copy returned to the first. That run
+ *       needed a majority of the other voters, which store its id, and so void the proof. A peer
+ *       with no id counts as absent, also in later starts.
+ *   <li>That run may have changed the membership. So the reports must be a majority of the latest
+ *       membership and of the disk's own, and a sole voter needs one peer.
+ *   <li>Every holder must accept a stop token, so it cannot be used at one peer and again at
+ *       another. The marker of that stop needs a holder too, so only one of the two can be used.
+ *   <li>Two copies of a disk may present one token. The id that replaces it is drawn at the start,
+ *       and exists only in that host's marker.
+ *   <li>With five replicas, a reporting peer may be rolled back too. So a stop needs two holders,
+ *       and one unverified reporter counts as absent.
+ * </ul>
+ *
+ * <p>The model has one node with two hosts and two peers. Only the simulator covers membership
+ * changes and a second damaged disk.
  */
 public final class RestartProver {
   private record PeerDisk(int nodeId, long incarnation) {}
