@@ -49,3 +49,14 @@ be to keep the decoded form of hot values on the leader.
 - Checking each count against the remaining input does not bound memory: 512 nested vectors can each
   claim all of it. The reader charges every count against one budget, the input's length.
 - An exception or a pattern takes a few bytes encoded and kilobytes decoded, hence their own limit.
+
+## Speed before release 0.4
+
+`ValueCodecBenchmark` with JDK 17, on a shared 32-core AMD EPYC at a load average of 16. Runs there vary by a factor of two.
+
+| Value | Bytes | Decode | Encode |
+|---|---|---|---|
+| Driver: 8 entries | 165 | 0.28 µs | 0.17 µs |
+| Parcel: 10 entries, with nested collections | 561 | 1.3 µs | 0.80 µs |
+| Depot: 10 entries | 102 | 0.49 µs | 0.22 µs |
+| Depot: 100 entries | 1,092 | 5.7 µs | 1.8 µs |

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * message, command and snapshot that carries the value, and a value without options has no
  * overhead.
  *
+ * <p>A value with options starts with a zero byte, and then has the components of this record.
+ *
  * @param delayMillis the time from the put until the value joins the end of its queue
  * @param orderingKey values with the same bytes here are held one at a time, in order
  * @param failure why a consumer gave up on the value, as an encoded {@link StoredFailure}

@@ -1,6 +1,56 @@
 package lockstep.value;
 
-/** The first byte of each encoded value. The numbers are part of the wire and disk formats. */
+/**
+ * The first byte of each encoded value. The numbers are part of the wire and disk formats.
+ *
+ * <p>A value is a tag and its content. Below, {@code n} is a variable-length integer: 7 bits per
+ * byte, least significant first. Signed integers use zigzag form, and fixed-width numbers are
+ * little-endian.
+ *
+ * <pre>
+ * 0, 1, 2     nil, false, true
+ * 3, 4        long, double: a signed integer; 8 bytes
+ * 5, 6, 7     Latin-1, UTF-8, UTF-16 string: n, then n bytes or code units
+ * 8, 9        keyword, symbol: namespace or nil, name
+ * 10          other scalar: index in ScalarType, its content
+ * 11          byte array: n, bytes
+ * 12          handle: kind (plus 64 for auto-ack), n, name bytes
+ * 13          metadata: map, then the value that has it
+ * 14, 15      array map, hash map: n, keys and values in iteration order
+ * 16, 18      sorted map, sorted set: n, comparator or nil, content in order
+ * 17, 19      set, vector: n, elements
+ * 20          vector-of: n, elements, element type
+ * 21          map entry: key, value
+ * 22, 23      list, queue: n, elements
+ * 24, 25      sequence, lazy sequence: elements, tag 26
+ * 27          record of format 1: type name, whether it overrides toString, n, keys and
+ *             values, extension map or nil
+ * 28          exception of format 1: n, names of its class and superclasses, message, data,
+ *             cause
+ * 29          stored comparator: n, bundle and payload
+ * 30          array: dimension count, element type, n, elements
+ * 31          enum constant: type name, constant name
+ * 32          Java collection: kind, comparator if sorted, a constant of its enum if it has
+ *             one, n, content
+ * 33          Optional: value or nil
+ * 34          record: 0 and a descriptor (type name, flags, primitive fields, interfaces), or
+ *             1 plus the index of an earlier one; n, keys and values, extension map or nil
+ * 35          exception: n, names of its class and superclasses, message, data, n, fields,
+ *             cause, n, suppressed exceptions, stack trace
+ * 36          repeated object: index among the value's arrays, patterns, exceptions, Java
+ *             collections and views
+ * 37, 38      before an element, with metadata or nil: the tails from there on are
+ *             sequences, or lists
+ * 39          Boolean other than the two constants: 0 or 1
+ * 40          repeated date: index among the value's dates
+ * 41          view of format 3: kind, the collection or array, then offset and size of a
+ *             subList, or two bounds of a range: nil, or whether it is inclusive and its key
+ * 42 to 63    code, only in calls and bundles: see CodeTags
+ * 64 to 127   ASCII keyword of 0 to 63 bytes: its text without the colon
+ * 128 to 191  Latin-1 string of 0 to 63 bytes: its text
+ * 192 to 255  long from 0 to 63
+ * </pre>
+ */
 final class Tags {
   static final int NIL = 0;
   static final int FALSE = 1;

@@ -12,6 +12,20 @@ import lockstep.wire.Crc32c;
  * <p>A record is its length plus one (so that zero is padding) and its bytes, which may continue on
  * following pages. Because every page starts with a header, no record can imitate one, and pages
  * left in a recycled segment are recognized by their position.
+ *
+ * <p>A write is padded to whole pages, so it never shares a sector with synced data. Integers are
+ * little-endian.
+ *
+ * <pre>
+ * Offset  Bytes  Field
+ *      0      4  CRC-32C of the rest of the page, XOR a hash of the incarnation
+ *      4      2  format version
+ *      6      2  bytes after the header that continue a record from the previous page
+ *      8      8  counter of the boot that wrote the page
+ *     16      8  position of the page
+ *     24      8  position up to which the WAL was synced before this write
+ *     32   4064  records, each with a length of 4 bytes
+ * </pre>
  */
 final class WalPages {
   static final int PAGE_BYTES = 4096;
