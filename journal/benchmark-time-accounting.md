@@ -40,3 +40,8 @@ would need a second log, and its percentiles already tell a slow put from a back
   this. The servers give sockets and files their own threads, so the thread's name decides.
 - **Disk against other waits.** Delay accounting (`task_delayacct`) is off by default. The state `D` is sampled instead, and only on the 9
   threads per server that write files, because the sampler's CPU time counts as the clients'.
+
+## The proxy under the full job
+
+On a 32-core AMD EPYC, `bench dispatch --nodes 5 --round-trip-ms 5 --clients 400 --warmup-s 50`, with 3 cores per server, 6 for the proxy and 11 for the clients,
+sustained 30,000 tasks/s with no late task. The proxy used 3.3 cores, and with a round trip of 0 it raised the p50 from 24 to 41 ms.

@@ -27,7 +27,10 @@ final class DispatchCommand extends WorkloadCommand {
 
   private static final int MIN_DEFAULT_CONCURRENCY = 4;
 
-  @Option(names = "--mode", description = "transaction (default), async or steps.")
+  @Option(
+      names = "--mode",
+      description =
+          "transaction (default); async, which uses futures instead of a thread per task; or steps, which uses separate idempotent writes.")
   DispatchSettings.Mode mode = DispatchSettings.Mode.TRANSACTION;
 
   @Option(
@@ -39,7 +42,8 @@ final class DispatchCommand extends WorkloadCommand {
   @Option(
       names = "--in-flight",
       paramLabel = "N",
-      description = "Unacknowledged tasks, closed loop: finds the highest sustained rate.")
+      description =
+          "Unacknowledged tasks, closed loop: finds the highest sustained rate. One machine, no worker faults.")
   @Nullable Integer inFlightCount;
 
   @Option(names = "--channels", paramLabel = "N", description = "Task channels (default 1).")
@@ -75,7 +79,8 @@ final class DispatchCommand extends WorkloadCommand {
   @Option(
       names = "--concurrency",
       paramLabel = "N",
-      description = "Tasks that a consumer handles at once (default: from the rate).")
+      description =
+          "Tasks that a consumer handles at once (default: enough for the rate at a latency of 400 ms plus --handler-ms, or for --in-flight).")
   @Nullable Integer concurrency;
 
   @Option(
@@ -84,13 +89,16 @@ final class DispatchCommand extends WorkloadCommand {
       description = "Take a snapshot this often, scan all objects, and audit the depots' total.")
   @Nullable Double snapshotIntervalSeconds;
 
-  @Option(names = "--handler-ms", paramLabel = "T", description = "Sleep in each task (default 0).")
+  @Option(
+      names = "--handler-ms",
+      paramLabel = "T",
+      description = "Sleep in each task, not counted as latency (default 0).")
   int handlerMillis;
 
   @Option(
       names = "--publish",
       description =
-          "captured or computed: each transaction puts an event with such a key on a topic.")
+          "captured or computed: each transaction puts an event with such a key on a topic, whose subscription is stopped until the audit.")
   DispatchSettings.@Nullable EventKey eventKey;
 
   @Option(
@@ -105,7 +113,8 @@ final class DispatchCommand extends WorkloadCommand {
   @Option(
       names = "--worker-jvm-option",
       paramLabel = "OPTION",
-      description = "Repeatable; replaces the default options.")
+      description =
+          "Repeatable; replaces the defaults: the parallel collector, and 2 carriers of virtual threads.")
   List<String> workerJvmOptions = new ArrayList<>();
 
   @Option(

@@ -59,7 +59,8 @@ final class FaultOptions {
   @Option(
       names = "--lose-majority-at",
       paramLabel = "T",
-      description = "Kill the majority of as few shards as possible. Dispatch only.")
+      description =
+          "Kill the two servers that share the fewest shards, but neither the first channel's nor the counter's. Dispatch only. Needs --recover-after-s, which should be below the 30 s lifetime of a parcel.")
   @Nullable Double majorityLossTime;
 
   @Option(
@@ -81,7 +82,8 @@ final class FaultOptions {
       names = "--reconnect-at",
       paramLabel = "T",
       split = ",",
-      description = "Close every connection of every client.")
+      description =
+          "Close every connection of every client, which keeps its sessions and reconnects.")
   List<Double> reconnectTimes = new ArrayList<>();
 
   @Option(

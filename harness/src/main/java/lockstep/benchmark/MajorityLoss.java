@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import lockstep.admin.client.ClusterStatus.Shard;
 
-/** Servers whose loss leaves the shards {@code shardIds} without a majority. */
+/**
+ * Servers whose loss leaves the shards {@code shardIds} without a majority. More servers give fewer
+ * such shards: of 64 shards, at least 7 with 7 servers, and 1 with 13.
+ */
 record MajorityLoss(List<Integer> nodeIds, Set<Integer> shardIds) {
   /**
    * Returns the loss that affects the fewest shards, none of {@code sparedShardIds}, and all of

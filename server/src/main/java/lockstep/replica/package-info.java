@@ -1,9 +1,7 @@
 /**
- * The shard loops, and the replicas that they drive. Control flows one way:
- *
- * <pre>
- * message, tick, sync → ShardLoop → step → Raft, state machine → OutputBatch → WAL, peers, clients
- * </pre>
+ * The shard loops, and the replicas that they drive. Control flows one way. A {@link ShardLoop}
+ * passes each input to a step of its {@link Replica}. The step calls Raft and the state machine,
+ * which fill the loop's {@code OutputBatch} for the WAL, the peers and the clients.
  *
  * <p>There are three kinds of input:
  *
