@@ -43,9 +43,16 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | The fixed threads, pacing and spinning of [gateways and cycles](data-path.md) | [Cycles on a pool of threads](loop-pool.md) |
 | Keys that follow a heavier key, in [sequencing](sequencing.md) and [the cost of transactions](transaction-cost.md); learned names, in [hot keys](hot-keys.md) | [Routing to pools](key-routing.md), and [moving keys](key-moves.md) |
 | [Pacing each loop](wake-ups.md), and [merging frames on a slow network](slow-networks.md) | [Gateways and cycles](data-path.md) |
+| The first deadline of [a cycle](loop-pool.md) | [Fewer turns in a cycle](turns-per-cycle.md) |
+| The overfill of a buffer by a transaction, in [channels](channels.md) | [Turns on a full channel](turns-for-transactional-puts.md) |
+| A connection to every replica, in [the client's sessions](client-sessions.md) | [Gateways](data-path.md), and [one queue per channel](channel-queue.md) |
+| The search for deliveries, in [key prediction](key-prediction.md) | [Deliveries and consumers](delivery-identity.md) |
+| The order of `close!` and the shares of memory, in [failures on a port](port-failures.md) | [One queue per channel](channel-queue.md), and [memory per holder](client-memory-holders.md) |
+| The witness of [rolled-back disks](rolled-back-disks.md) | [Restart proofs](restart-proofs.md) |
+| Returning to a history that was given up, in [forced recovery](forced-recovery.md) | [`force` is final](final-force.md) |
 | [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1, and [the figures of 0.3](figures-0.3.md) | [Performance](../docs/performance.md) |
 
 ## Single bugs
 
-[bugs/](bugs) has a note on each bug, with its cause, its fix and its test. Entries refer to a note by the number in its file name, such as k52.
+[bugs/](bugs) has a note on each bug, with its cause, its fix and its test. Entries refer to a note by the number in its file name, such as k52, and a few numbers have two notes.
 The [known issues](../docs/known-issues.md) list the bugs that are open.

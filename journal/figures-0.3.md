@@ -1,5 +1,7 @@
 # Figures of 0.3.0 against 0.2.0
 
+**Replaced.** [Performance](../docs/performance.md) has the figures of later releases.
+
 Commits f9c4bf4 (0.2.0) and 0102945 ran alternately, three times each, on one machine of 32 cores. Every run kept up,
 had a clean audit, and made no task later than 1 s.
 

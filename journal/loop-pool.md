@@ -1,6 +1,6 @@
 # Cycles on a pool of threads
 
-**Changed in part.** [Fewer turns in a cycle](turns-per-cycle.md) has the present deadline, and later measurements.
+**Replaced in part.** [Fewer turns in a cycle](turns-per-cycle.md) has the present deadline, and later measurements.
 
 ## Problem
 
