@@ -79,6 +79,11 @@ At second 87.5 of run 4, all five servers lost power within 1.5 s, and were star
 1,073,303 were late. The job then ran at over 50,000/s, and the backlog was gone 37 s after the power loss. In the whole run 54,131 handlers failed fast. The audit of 5,538,750 tasks found nothing lost or doubled,
 no redelivery and no unanswered task. No server logged an error in any run.
 
+## Second question: where does the time after the election go?
+
+In run 1 every shard had a leader 0.45 s after the cut, yet the latest task took 2 s. One machine does not show this: its latest task takes 0.8 s, and with a proxy for the round trip it only runs out of cores.
+The simulator gives 0.55 s. So only separate machines can tell which step of a task waits, and whether 0.3.0 waits less. Five servers and six load machines answer that, with the time of every step of every task.
+
 ## Earlier measurements
 
 Five servers and eight load machines of 8 cores, 400 clients, TLS, full data and one channel. The network is a tunnel with a round trip
