@@ -19,6 +19,9 @@ final class GatewaySelector {
   private static final int MIN_DELAY_TICKS = 10 * ConnectionPool.TICKS_PER_HEARTBEAT;
   private static final int MAX_DELAY_TICKS = 40 * ConnectionPool.TICKS_PER_HEARTBEAT;
 
+  /** The delay of a new standby, as a fraction of the client's random delay: 1 to 4 s. */
+  private static final int STANDBY_DELAY_DIVISOR = 10;
+
   /** The gateway and the standby. */
   private static final int PREFERRED_COUNT = 2;
 
@@ -51,6 +54,9 @@ final class GatewaySelector {
   private @Nullable ServerConnection gateway;
   private long tickCount;
 
+  /** No standby is connected before this tick, so that TLS handshakes do not delay a failover. */
+  private long standbyTick;
+
   GatewaySelector(RandomGenerator random, IntFunction<@Nullable ServerConnection> findConnection) {
     this.random = random;
     this.findConnection = findConnection;
@@ -75,6 +81,9 @@ final class GatewaySelector {
 
   /** Returns whether the client should stay connected to {@code nodeId}. */
   boolean needsNode(int nodeId) {
+    if (tickCount < standbyTick && hasUsableGateway() && findConnection.apply(nodeId) == null) {
+      return false;
+    }
     return (gateway != null && gateway.getNodeId() == nodeId)
         || candidates.stream().limit(PREFERRED_COUNT).anyMatch(node -> node.nodeId == nodeId);
   }
@@ -125,8 +134,15 @@ final class GatewaySelector {
   void postpone(int nodeId) {
     Candidate candidate = findCandidate(nodeId);
     if (candidate != null) {
-      candidate.eligibleTick = tickCount + delayTicks;
+      postpone(candidate);
     }
+  }
+
+  private void postpone(Candidate candidate) {
+    if (candidate.eligibleTick <= tickCount) {
+      standbyTick = tickCount + delayTicks / STANDBY_DELAY_DIVISOR;
+    }
+    candidate.eligibleTick = tickCount + delayTicks;
   }
 
   void handleTick() {
@@ -138,7 +154,7 @@ final class GatewaySelector {
     for (Candidate candidate : candidates) {
       ServerConnection connection = findConnection.apply(candidate.nodeId);
       if (connection == null ? !isLive(candidate.nodeId) : !isUsable(connection)) {
-        candidate.eligibleTick = tickCount + delayTicks;
+        postpone(candidate);
       }
     }
     candidates.sort(

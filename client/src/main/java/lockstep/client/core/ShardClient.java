@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -31,8 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class ShardClient implements ClientSession.Transport {
   private static final int MAX_UNANSWERED_READS = 4096;
 
-  /** From this retry delay, which an election does not reach, the gateway may be the cause. */
-  private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+  /**
+   * The failed retries, 635 ms in all, after which the gateway may be the cause, and the client
+   * connects to the replicas. An election must not last that long: all clients wait for it, and
+   * their TLS handshakes would stall the servers. See journal/separate-machines.md.
+   */
+  private static final int SEARCH_RETRY_COUNT = 7;
+
+  /** The same, 155 ms in all, once the gateway reports the shard as unreachable. */
+  private static final int OUTAGE_SEARCH_RETRY_COUNT = 5;
 
   final int index;
 
@@ -81,6 +87,7 @@ final class ShardClient implements ClientSession.Transport {
 
   private boolean isRetrying;
   private boolean isRetryScheduled;
+  private long failedRetryCount;
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(320));
 
   ShardClient(
@@ -135,7 +142,11 @@ final class ShardClient implements ClientSession.Transport {
   }
 
   private boolean isSearching() {
-    return isRetryScheduled && retryBackoff.getDelayNanos() >= SEARCH_DELAY_NANOS;
+    return isRetryScheduled
+        && failedRetryCount
+            >= (getUnreachableShards().contains(index)
+                ? OUTAGE_SEARCH_RETRY_COUNT
+                : SEARCH_RETRY_COUNT);
   }
 
   @Override
@@ -243,6 +254,7 @@ final class ShardClient implements ClientSession.Transport {
     isRetrying = false;
     isRetryScheduled = false;
     if (wasWaiting) {
+      failedRetryCount++;
       retryBackoff.increaseDelay();
     }
     if (connection == null) {
@@ -250,6 +262,11 @@ final class ShardClient implements ClientSession.Transport {
     }
     hasFailedFast = false;
     refuseWaitingCommands();
+  }
+
+  private void resetRetries() {
+    failedRetryCount = 0;
+    retryBackoff.reset();
   }
 
   /** Fails {@code command} if the shard is unreachable, and returns whether it is. */
@@ -314,7 +331,7 @@ final class ShardClient implements ClientSession.Transport {
   @Override
   public void handleAttached() {
     boundConnections.removeIf(bound -> !bound.equals(connection));
-    retryBackoff.reset();
+    resetRetries();
   }
 
   void handleConnectionClosed(ServerConnection closed) {
@@ -392,7 +409,7 @@ final class ShardClient implements ClientSession.Transport {
     recordReceipt(receipt);
     Query read = unansweredReads.removeValue(readId);
     if (read != null) {
-      retryBackoff.reset();
+      resetRetries();
       read.complete(reply);
       sendWaitingReads();
     }

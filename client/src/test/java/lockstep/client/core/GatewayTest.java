@@ -57,6 +57,36 @@ class GatewayTest {
   void usesTheStandbyAtOnceWhenTheConnectionCloses() {
     gateway.disconnect();
     assertReceivesRead(standby);
+  }
+
+  @Test
+  void connectsTheNextStandbyAfterTheFailover() {
+    gateway.disconnect();
+    cluster.advanceMillis(700);
+    assertThat(other.isConnected()).isFalse();
+    cluster.advanceMillis(3300);
+    assertThat(other.isConnected()).isTrue();
+  }
+
+  @Test
+  void connectsAtOnceWhenTheStandbyFailsToo() {
+    gateway.disconnect();
+    standby.disconnect();
+    assertThat(cluster.servers).anyMatch(Server::isConnected);
+  }
+
+  @Test
+  void opensNoConnectionDuringAnElection() {
+    gateway.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, null, NODE_IDS)));
+    cluster.advanceMillis(600);
+    assertThat(other.isConnected()).isFalse();
+  }
+
+  @Test
+  void searchesSoonerForAShardThatTheGatewayReportsAsUnreachable() {
+    gateway.send(new GatewayStatus(true, NODE_IDS, false, List.of(0)));
+    gateway.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, null, NODE_IDS)));
+    cluster.advanceMillis(200);
     assertThat(other.isConnected()).isTrue();
   }
 
@@ -147,7 +177,7 @@ class GatewayTest {
   @Test
   void usesTheLeaderWhileTheGatewayCannotReachIt() {
     gateway.send(new ServerMessage.RouteChanged(new ShardRoute(0, 2, null, NODE_IDS)));
-    cluster.advanceMillis(500);
+    cluster.advanceMillis(700);
     ServerMessage route =
         new ServerMessage.RouteChanged(new ShardRoute(0, 2, getNodeId(other), NODE_IDS));
     other.send(route);
