@@ -1,9 +1,8 @@
 package lockstep.checker;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import lockstep.protocol.DeliveredValue;
@@ -37,6 +36,7 @@ public final class SnapshotReplayChecker {
   public static void checkLog(ShardLog log, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int shard = log.shard();
+    StreamBuffer buffer = new StreamBuffer();
     Replica running = new Replica(log.createFirstState());
     Replica restarted = new Replica(log.createFirstState());
     List<ShardLog.Step> commands = log.steps();
@@ -49,8 +49,8 @@ public final class SnapshotReplayChecker {
       if (random.nextInt(commands.size()) < RESTART_COUNT
           || (isBatchUnfinished && random.nextBoolean())
           || index == commands.size() - 1) {
-        byte[] snapshot = restarted.encodeSnapshot();
-        if (!Arrays.equals(running.encodeSnapshot(), snapshot)) {
+        byte[] snapshot = restarted.encodeSnapshot(buffer);
+        if (!Arrays.equals(running.encodeSnapshot(buffer), snapshot)) {
           throw createViolation("state", shard, index, command);
         }
         restarted = new Replica(log.readState(snapshot));
@@ -89,12 +89,9 @@ public final class SnapshotReplayChecker {
           (coordinator, attemptId) -> recordOutput(LONG_CODEC, attemptId, coordinator));
     }
 
-    byte[] encodeSnapshot() {
-      try {
-        return state.captureSnapshot().openStream().readAllBytes();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    byte[] encodeSnapshot(StreamBuffer buffer) {
+      buffer.readStream(state.captureSnapshot().openStream());
+      return buffer.copyContent();
     }
 
     /** Returns the outputs of {@code command}. */
@@ -102,14 +99,17 @@ public final class SnapshotReplayChecker {
       outputs.clear();
       command.applyTo(state);
       // A deletion notifies its sessions in no particular order.
-      drainNotices.stream().sorted().forEach(outputs::writeString);
+      Collections.sort(drainNotices);
+      drainNotices.forEach(outputs::writeString);
       drainNotices.clear();
       return outputs.toByteArray();
     }
 
     private <T> void recordOutput(Codec<T> codec, T content, long... ids) {
       codec.write(outputs, content);
-      Arrays.stream(ids).forEach(outputs::writeFixedLong);
+      for (long id : ids) {
+        outputs.writeFixedLong(id);
+      }
     }
 
     @Override

@@ -7,10 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +80,20 @@ final class StateComparator {
   /** The two values of {@code field}, or of an element of it. */
   private record Pair(Field field, @Nullable Object left, @Nullable Object right) {}
 
+  private record IdentityPair(Object left, Object right) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof IdentityPair pair && left == pair.left && right == pair.right;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * System.identityHashCode(left) + System.identityHashCode(right);
+    }
+  }
+
   private final ArrayDeque<Pair> pendingPairs = new ArrayDeque<>();
-  private final IdentityHashMap<Object, Set<Object>> comparedObjects = new IdentityHashMap<>();
+  private final Set<IdentityPair> comparedObjects = new HashSet<>();
 
   private StateComparator() {}
 
@@ -112,9 +123,7 @@ final class StateComparator {
     } else if (left.getClass().getName().startsWith("lockstep.")) {
       if (left.getClass() != right.getClass() || left instanceof Enum) {
         return false;
-      } else if (comparedObjects
-          .computeIfAbsent(left, unused -> Collections.newSetFromMap(new IdentityHashMap<>(1)))
-          .add(right)) {
+      } else if (comparedObjects.add(new IdentityPair(left, right))) {
         addFields(left, right);
       }
       return true;
@@ -131,15 +140,20 @@ final class StateComparator {
 
   private void addFields(Object left, Object right) {
     for (Field field : COMPARED_FIELDS.get(left.getClass())) {
-      pendingPairs.add(new Pair(field, readContent(field, left), readContent(field, right)));
+      Object leftValue = readField(field, left);
+      Object rightValue = readField(field, right);
+      if (field.getType().isPrimitive()
+          ? !Objects.equals(leftValue, rightValue)
+          : leftValue != null || rightValue != null) {
+        pendingPairs.add(
+            new Pair(
+                field, getContent(field, left, leftValue), getContent(field, right, rightValue)));
+      }
     }
   }
 
-  /**
-   * Returns the value of {@code field}; for a container, only what is independent of its layout.
-   */
-  private static @Nullable Object readContent(Field field, Object owner) {
-    Object value = readField(field, owner);
+  /** Returns {@code value} of {@code field}; for a container, what is independent of its layout. */
+  private static @Nullable Object getContent(Field field, Object owner, @Nullable Object value) {
     if (value instanceof SequenceMap<?> map) {
       Map<Long, @Nullable Object> values = new HashMap<>();
       Arrays.stream(map.copyKeys()).forEach(key -> values.put(key, map.findValue(key)));
@@ -150,7 +164,9 @@ final class StateComparator {
       return sortElements(table.copyEntries());
     } else if (value instanceof PriorityQueue<?> elements) {
       return sortElements(elements);
-    } else if (value instanceof Collection && formatField(field).equals(DELIVERY_IDS_FIELD)) {
+    } else if (DELIVERY_IDS_FIELD.endsWith(field.getName())
+        && formatField(field).equals(DELIVERY_IDS_FIELD)
+        && value instanceof Collection) {
       return sortElements(listDeliveries(owner));
     }
     return value;

@@ -1,5 +1,7 @@
 package lockstep.simulation.cluster;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import lockstep.checker.ShardLog;
+import lockstep.checker.StreamBuffer;
 import lockstep.checker.ViolationException;
 import lockstep.shard.state.Command;
 import lockstep.simulation.environment.Checksums;
@@ -23,13 +26,14 @@ final class ReplicaComparator {
   private record Change(long previousHash, byte @Nullable [] entry, ShardLog.@Nullable Step step) {}
 
   final LeaderActivity leaderActivity = new LeaderActivity();
+  final StreamBuffer snapshotBuffer = new StreamBuffer();
   final RandomMoves randomMoves;
-  private final Map<Long, Change> changesByLogHash = new HashMap<>();
+  private final Long2ObjectMap<Change> changesByLogHash = new Long2ObjectOpenHashMap<>();
   private final Map<Long, byte[]> seedsByLogHash = new HashMap<>();
   private final Map<Integer, Long> lastIndexesByShard = new HashMap<>();
   private final Map<Integer, Long> lastUncheckedIndexesByShard = new HashMap<>();
   private final Map<ShardIndex, Report> committedLogHashes = new HashMap<>();
-  private final Map<Long, Report> stateHashesByLogHash = new HashMap<>();
+  private final Long2ObjectMap<Report> stateHashesByLogHash = new Long2ObjectOpenHashMap<>();
 
   ReplicaComparator(RandomMoves randomMoves) {
     this.randomMoves = randomMoves;

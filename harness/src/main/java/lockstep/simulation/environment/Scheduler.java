@@ -1,7 +1,6 @@
 package lockstep.simulation.environment;
 
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,21 +12,11 @@ public final class Scheduler {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000_000_000;
 
-  private record Event(long time, long sequence, Runnable action) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return time != other.time
-          ? Long.compare(time, other.time)
-          : Long.compare(sequence, other.sequence);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private final long seed;
   private final SplittableRandom random;
   private final @Nullable Consumer<String> traceOutput;
   private long time;
-  private long nextSequence;
   private long lastTimestamp;
   private long fingerprint;
   private boolean isNested;
@@ -60,7 +49,7 @@ public final class Scheduler {
   }
 
   public long getEventCount() {
-    return nextSequence;
+    return events.getAddedCount();
   }
 
   public SplittableRandom getRandom() {
@@ -84,7 +73,7 @@ public final class Scheduler {
   }
 
   public void schedule(long delayNanos, Runnable action) {
-    events.add(new Event(time + delayNanos, nextSequence++, action));
+    events.addAction(time + delayNanos, action);
   }
 
   /**
@@ -126,19 +115,18 @@ public final class Scheduler {
   }
 
   private boolean runNextEvent(long deadline) {
-    Event event = events.peek();
     if (failure != null) {
       return false;
     }
-    if (event == null || event.time > deadline) {
+    if (events.isEmpty() || events.getFirstTime() > deadline) {
       time = Math.max(time, deadline);
       return false;
     }
-    events.poll();
-    time = event.time;
+    time = events.getFirstTime();
+    Runnable action = events.removeFirstAction();
     addToFingerprint(time);
     try {
-      event.action.run();
+      action.run();
     } catch (RuntimeException | Error e) {
       fail(e);
     }

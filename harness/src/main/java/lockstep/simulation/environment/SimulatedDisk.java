@@ -300,7 +300,10 @@ public final class SimulatedDisk {
       Inode inode = getInode(source);
       changeDirectory(
           directory -> {
-            directory.values().remove(inode);
+            // After a power loss has dropped an earlier rename, the inode has another name.
+            if (!directory.remove(source, inode)) {
+              directory.values().remove(inode);
+            }
             directory.put(target, inode);
           });
     }

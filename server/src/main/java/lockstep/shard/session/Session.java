@@ -89,9 +89,14 @@ public final class Session {
 
   /** Returns the requests whose state is a {@code type}, in ascending order. */
   long[] copySequences(Class<?> type) {
-    return Arrays.stream(requests.copyKeys())
-        .filter(sequence -> type.isInstance(requests.findValue(sequence)))
-        .toArray();
+    long[] sequences = requests.copyKeys();
+    int count = 0;
+    for (long sequence : sequences) {
+      if (type.isInstance(requests.findValue(sequence))) {
+        sequences[count++] = sequence;
+      }
+    }
+    return Arrays.copyOf(sequences, count);
   }
 
   public int getUnreleasedCount() {

@@ -25,6 +25,7 @@ public final class SnapshotWriter {
   static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
   static final Codec<Integer> COUNT_CODEC = Codec.of(Integer.class);
   private static final int CHUNK_BYTES = 64 << 10;
+  private static final int INITIAL_BUFFER_BYTES = 4 << 10;
 
   private record Section<T>(Codec<T> codec, Supplier<List<T>> records, Runnable onEncoded) {}
 
@@ -63,7 +64,7 @@ public final class SnapshotWriter {
 
   @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
   private final class ChunkEncoder implements Enumeration<InputStream> {
-    private final WireWriter chunk = new WireWriter(2 * CHUNK_BYTES);
+    private final WireWriter chunk = new WireWriter(INITIAL_BUFFER_BYTES);
     private int sectionIndex;
 
     /** Encodes the next record of the current section; returns false if there is none. */
