@@ -56,6 +56,15 @@ final class ElectionTimer {
     voteNanos = state.host.nanoTime();
   }
 
+  /**
+   * Reports that the term has a leader, so earlier elections no longer lengthen the next wait. That
+   * wait still covers a heartbeat interval, in which the leader of a later term makes itself known.
+   */
+  void resetBackoff() {
+    voteBackoff.reset();
+    voteBackoff.increaseDelay();
+  }
+
   /** Adds the time that this replica's vote took to sync, and twice that for the other voters. */
   void extendAfterSync() {
     if (voteNanos != null) {

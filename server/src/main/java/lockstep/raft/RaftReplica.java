@@ -320,6 +320,9 @@ public final class RaftReplica {
     FollowerRole follower = role instanceof FollowerRole current ? current : becomeFollower();
     undecidedVote = null;
     state.minElectionTerm = 0;
+    if (follower.getLeader() == null) {
+      electionTimer.resetBackoff();
+    }
     follower.recordContact(source);
     if (message instanceof Append append) {
       follower.handleAppend(source, append);
@@ -449,6 +452,7 @@ public final class RaftReplica {
   private void advanceElection() {
     if (role instanceof CandidateRole candidate) {
       if (candidate.isElected()) {
+        electionTimer.resetBackoff();
         changeRole(LeaderRole.class, () -> new LeaderRole(state));
       } else if (candidate.hasWon()) {
         startElection(false);

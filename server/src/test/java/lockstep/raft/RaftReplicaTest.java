@@ -502,6 +502,41 @@ class RaftReplicaTest {
   }
 
   @Test
+  void earlierTransfersDoNotDelayTheElectionAfterATargetFails() {
+    RaftGroup group = startGroup(3);
+    for (int source = 0; source < 6; source++) {
+      RaftReplica leader = group.get(source % 3);
+      leader.getLeader().startTransfer(leader.getMembership().findMemberOnNode((source + 1) % 3));
+      group.advance(1);
+      assertThat(group.getLeaders()).containsExactly((source + 1) % 3);
+    }
+    group.isDropped = envelope -> envelope.source() == 2 && envelope.message() instanceof Append;
+    startTransfer(group, 2);
+    group.settle();
+    assertThat(group.getLeaders()).containsExactly(2);
+
+    group.fail(2);
+    group.advance(3);
+    assertThat(group.getLeaders()).containsAnyOf(0, 1);
+  }
+
+  @Test
+  void failedElectionsBeforeItsTermDoNotDelayALeaderThatStepsDown() {
+    RaftGroup group = new RaftGroup(3);
+    group.isDropped =
+        envelope -> envelope.message() instanceof RaftMessage.VoteReply reply && !reply.isPreVote();
+    group.advance(100);
+    assertThat(group.getLeaders()).isEmpty();
+    group.heal();
+    group.advance(40);
+    RaftReplica leader = group.get(group.getLeaders().get(0));
+
+    leader.stepDown();
+    group.advance(3);
+    assertThat(leader.isCandidate()).isTrue();
+  }
+
+  @Test
   void aTargetThatAnswersLateDoesNotDeposeTheLeader() {
     RaftGroup group = startGroup(3);
     group.isolate(2);
