@@ -14,6 +14,7 @@
  *
  * <p>Reconnections have a jittered backoff of 10 to 500 ms. Many clients may reconnect at once, so
  * a client that has lost its connections makes one attempt, and one more every 250 ms. It offers to
- * resume its TLS session.
+ * resume its TLS session. It waits 1 to 4 s before it connects to a new standby, so that TLS
+ * handshakes do not delay a failover.
  */
 package lockstep.client.connection;

@@ -4,11 +4,11 @@
  *
  * <h2>Routing</h2>
  *
- * <p>After {@code NotLeader} the client retries after 5 to 320 ms, or at the next route. From a
- * delay of 160 ms its gateway may be the cause, so it also connects to the shard's replicas ({@link
- * ShardClient}). {@code ReadRefused} fails a read, and after {@code AttachRefused} the client tries
- * again with backoff. It resends requests at once to a new leader, and otherwise after {@code
- * Attached}.
+ * <p>After {@code NotLeader} the client retries after 5 to 320 ms, or at the next route. Once the
+ * retries have outlasted an election, its gateway may be the cause, so it also connects to the
+ * shard's replicas ({@link ShardClient}). {@code ReadRefused} fails a read, and after {@code
+ * AttachRefused} the client tries again with backoff. It resends requests at once to a new leader,
+ * and otherwise after {@code Attached}.
  *
  * <p>A transaction goes to the lowest known pool of its keys and channels, or else to the shard of
  * its first key. A channel's shard gets it only if no atom or ref is predicted. While the gateway
