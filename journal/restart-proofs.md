@@ -90,4 +90,8 @@ a restart of all. With five servers, two that restarted together stopped only th
 
 Three planted bugs of the stop token then outlived 200 seeds each, and the one that we searched further outlived another 3 minutes on 18 cores. We suppose that a peer without an id now hides them in most schedules.
 They left the random search, and `ProofStoreTest` has a case that fails with each: a token that needs no holder, a marker that needs none after a stop, and two copies that propose one id.
-Random schedules therefore say little about stop tokens until the simulator aims at them.
+Random schedules therefore say little about stop tokens.
+
+A review confirmed those three cases, but found that no scenario of `RestartProofTest` lost a write with any of the bugs, and that none failed at all with the last two. The scenarios restart the
+observer to erase the positions that it has seen, which now erases its host ids too. Three new ones keep it running. In two, it is cut off before the stop, so it is no holder and keeps the old id.
+In the third, ten starts on an empty disk displace the first copy's boot from the eight that it remembers. `StopTokenBugsTest` plants each bug, and requires its scenario to lose the 20 acknowledged writes.

@@ -518,6 +518,64 @@ class RestartProofTest {
   }
 
   @Test
+  void stopTokenIsNotConfirmedByAPeerThatIsNoHolder() {
+    assertRunBehindTheObserverSurvives(/* lastMachineIndex= */ 2);
+  }
+
+  @Test
+  void markerOfAStoppedServerIsNotConfirmedByAPeerThatIsNoHolder() {
+    assertRunBehindTheObserverSurvives(/* lastMachineIndex= */ 0);
+  }
+
+  /** The observer keeps running, so it stores the host id of the image throughout. */
+  private void assertRunBehindTheObserverSurvives(int lastMachineIndex) {
+    nodes.scheduler.runFor(SECOND);
+    Runnable reconnect = nodes.separate(observer.getHost(), List.of(restarted, holder));
+    nodes.scheduler.runFor(5 * SECOND);
+    restarted.startCleanOutage();
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    restarted.moveToMachine(1);
+    restarted.endOutage();
+    nodes.writeIncrements(0, 20);
+    restarted.startOutage(false);
+    restarted.moveToMachine(lastMachineIndex);
+    rollBack(image, /* isPowerLoss= */ false);
+    restarted.endOutage();
+    reconnect.run();
+
+    assertWritesSurvive(20);
+  }
+
+  /** Only the host id tells the copies apart, once other boots have displaced the first one's. */
+  @Test
+  void secondCopyOfAStopTokenIsRefusedByAHolderThatHasForgottenTheFirstBoot() {
+    stopHolder();
+    restarted.startCleanOutage();
+    SimulatedDisk.Image image = restarted.getDisk().captureImage();
+    restarted.rebootMachine();
+    restarted.endOutage();
+    holder.endOutage();
+    nodes.scheduler.runFor(10 * SECOND);
+    Runnable reconnect = nodes.separate(observer.getHost(), List.of(holder, restarted));
+    nodes.writeIncrements(0, 20);
+    holder.startOutage(true);
+    restarted.startOutage(true);
+    restarted.recordDamage();
+    observer.getHost().getSockets().forEach(socket -> socket.reset(/* isPeerNotified= */ false));
+    reconnect.run();
+    for (int count = 0; count < 10; count++) {
+      restarted.getDisk().erase();
+      restarted.endOutage();
+      nodes.scheduler.runFor(SECOND);
+      restarted.startOutage(true);
+    }
+    restarted.getDisk().restoreImage(image, /* isInPlace= */ true);
+    restarted.endOutage();
+
+    assertWritesSurvive(20);
+  }
+
+  @Test
   void repairedDiskIsKeptOnTheMachineOfTheRunThatItLost() {
     restarted.startOutage(false);
     SimulatedDisk.Image image = restarted.getDisk().captureImage();
