@@ -32,7 +32,8 @@ final class StatusCommand extends AdminCommand {
   @Option(
       names = "--wait-healthy-s",
       paramLabel = "SECONDS",
-      description = "Wait until the cluster is healthy and balanced, or fail after this time.")
+      description =
+          "Wait until the cluster is healthy and balanced, and every node that is not draining is up, or fail after this time.")
   @Nullable Long waitSeconds;
 
   @Override
@@ -41,9 +42,13 @@ final class StatusCommand extends AdminCommand {
         waitSeconds == null
             ? admin.getStatus()
             : admin.awaitStatus(
-                "a healthy cluster that accepts writes and has no replicas to move",
+                "a healthy cluster that has all its nodes, accepts writes and has no replicas to move",
                 Duration.ofSeconds(waitSeconds),
-                current -> current.isHealthy() && current.acceptsWrites() && current.isBalanced());
+                current ->
+                    current.hasAllActiveNodes()
+                        && current.isHealthy()
+                        && current.acceptsWrites()
+                        && current.isBalanced());
     StatusReport report =
         StatusReport.create(
             status,

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.Polling;
 import lockstep.local.FreeAddresses;
@@ -202,6 +203,29 @@ class CommandLineTest {
     runCommand("init", "--servers", all, "--shards", 5).assertFailure(1, "cannot change to 5");
     assertThat(runCommand("status", "--servers", all, "--json").parseJson().get("cluster_id"))
         .isEqualTo(created.get("cluster_id"));
+  }
+
+  @Test
+  void waitsForAServerWithoutReplicasUnlessItIsDraining() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(4).setShardCount(1))) {
+      String all = cluster.getServerList();
+      List<Integer> replicas = cluster.awaitHealthy().shards().get(0).replicas();
+      int nodeId =
+          IntStream.range(0, 4).filter(id -> !replicas.contains(id)).findFirst().orElseThrow();
+
+      cluster.kill(nodeId);
+      runCommand("status", "--servers", all, "--wait-healthy-s", 2)
+          .assertFailure(1, "3 of 4 nodes up");
+      cluster.restart(nodeId);
+      assertThat(runCommand("status", "--servers", all, "--wait-healthy-s", 120).requireOutput())
+          .contains("4 of 4 nodes up");
+
+      cluster.kill(nodeId);
+      runCommand("node", "drain", nodeId, "--servers", all).requireOutput();
+      assertThat(runCommand("status", "--servers", all, "--wait-healthy-s", 120).requireOutput())
+          .contains("DOWN, draining");
+    }
   }
 
   @Test

@@ -183,6 +183,17 @@ public record ClusterStatus(
                     health.isVerified() && !health.isDegraded() && health.stuckKeys().isEmpty());
   }
 
+  /**
+   * Returns whether every node that is not draining has started as a member of the cluster. {@link
+   * #isHealthy} depends only on those that have replicas.
+   */
+  public boolean hasAllActiveNodes() {
+    return descriptor.getCurrentNodes().stream()
+        .filter(node -> node.state() == ClusterDescriptor.NodeState.ACTIVE)
+        .map(node -> nodeStatuses.get(node.nodeId()))
+        .allMatch(answer -> answer != null && answer.health() != null);
+  }
+
   /** Returns whether no node is so short of disk or heap that its shards refuse writes. */
   public boolean acceptsWrites() {
     return nodeStatuses.keySet().stream().allMatch(nodeId -> findResourcePressure(nodeId) == null);
