@@ -74,6 +74,14 @@ public record ValueListing(List<Entry> entries) {
     return new ValueListing(merged);
   }
 
+  /**
+   * Returns whether this listing of one channel or partition has reached {@link #MAX_BYTES} with
+   * fewer than {@code limit} values.
+   */
+  public boolean isTruncated(int limit) {
+    return entries.size() < limit && countBytes() >= MAX_BYTES;
+  }
+
   /** Returns the size of the values. */
   public int countBytes() {
     return entries.stream().mapToInt(entry -> entry.value().length).sum();

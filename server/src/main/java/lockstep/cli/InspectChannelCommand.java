@@ -38,7 +38,8 @@ final class InspectChannelCommand extends InspectCommand.Subject {
       @Nullable String key,
       String value) {}
 
-  private record Rows(List<Row> values) {}
+  /** {@code truncatedStates} are those whose listing has ended at its size limit. */
+  private record Rows(List<Row> values, List<String> truncatedStates) {}
 
   @Parameters(paramLabel = "NAME", description = "Name of a channel, or of a topic.")
   String name = "";
@@ -116,7 +117,7 @@ final class InspectChannelCommand extends InspectCommand.Subject {
                 .formatted(escapeControls(subscription), escapeControls(name)));
   }
 
-  private List<Row> listValues(ClusterAdmin admin) throws IOException {
+  private Rows listValues(ClusterAdmin admin) throws IOException {
     int maxCount = Objects.requireNonNullElse(limit, DEFAULT_LIMIT);
     ValueListing.requireValidLimit(maxCount);
     List<ValueState> states = selectStates();
@@ -124,14 +125,18 @@ final class InspectChannelCommand extends InspectCommand.Subject {
     List<ObjectName> sources =
         subscription == null ? List.of(ObjectName.of(name)) : shards.listFeeds(name, subscription);
     List<Row> rows = new ArrayList<>();
+    List<String> truncatedStates = new ArrayList<>();
     for (ValueState state : states) {
-      ValueListing listing = shards.peekValues(sources, state, maxCount);
-      if (listing == null) {
+      ShardAdmin.PeekedValues peeked = shards.peekValues(sources, state, maxCount);
+      if (peeked == null) {
         throw createNotFoundException();
       }
-      listing.entries().forEach(entry -> rows.add(createRow(state, entry)));
+      peeked.listing().entries().forEach(entry -> rows.add(createRow(state, entry)));
+      if (peeked.isTruncated()) {
+        truncatedStates.add(formatState(state));
+      }
     }
-    return rows;
+    return new Rows(rows, truncatedStates);
   }
 
   private List<ValueState> selectStates() {
@@ -149,7 +154,7 @@ final class InspectChannelCommand extends InspectCommand.Subject {
   private static Row createRow(ValueState state, ValueListing.Entry entry) {
     byte[] key = Envelope.parse(entry.value()).orderingKey();
     return new Row(
-        state.name().toLowerCase(Locale.ROOT),
+        formatState(state),
         entry.ageMillis(),
         entry.deliveryCount(),
         entry.holder(),
@@ -157,13 +162,13 @@ final class InspectChannelCommand extends InspectCommand.Subject {
         ValuePrinter.formatChannelValue(entry.value()));
   }
 
-  private void printValues(List<Row> rows, PrintWriter output) {
+  private void printValues(Rows rows, PrintWriter output) {
     if (isJson) {
-      output.println(formatJson(new Rows(rows)));
+      output.println(formatJson(rows));
       return;
     }
     output.printf(VALUE_FORMAT, "STATE", "AGE", "ATTEMPTS", "HOLDER", "KEY", "VALUE");
-    for (Row row : rows) {
+    for (Row row : rows.values()) {
       output.printf(
           VALUE_FORMAT,
           row.state(),
@@ -173,6 +178,15 @@ final class InspectChannelCommand extends InspectCommand.Subject {
           formatCell(row.key()),
           formatCell(row.value()));
     }
+    for (String state : rows.truncatedStates()) {
+      output.printf(
+          "The listing of %s values ends after %d MiB%s, so some may be missing.%n",
+          state, ValueListing.MAX_BYTES >> 20, subscription == null ? "" : " per partition");
+    }
+  }
+
+  private static String formatState(ValueState state) {
+    return state.name().toLowerCase(Locale.ROOT);
   }
 
   private static String formatCell(@Nullable String text) {

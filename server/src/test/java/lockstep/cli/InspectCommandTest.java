@@ -146,6 +146,31 @@ class InspectCommandTest {
   }
 
   @Test
+  void reportsAListingThatEndsAtItsSizeLimit() throws Exception {
+    try (TestCluster cluster = TestCluster.start();
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteChannel<String> channel =
+          client
+              .getChannels()
+              .openChannel("tasks", new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10));
+      for (int index = 0; index < 3; index++) {
+        channel.put("x".repeat(600_000));
+      }
+
+      assertThat(runCommand(cluster, "inspect", "channel", "tasks", "--values").requireOutput())
+          .endsWith("The listing of buffered values ends after 1 MiB, so some may be missing.\n");
+      JsonObject listing =
+          runCommand(cluster, "inspect", "channel", "tasks", "--values", "--json").parseJson();
+      assertThat(listing.getAsJsonArray("values")).hasSize(2);
+      assertThat(listing.get("truncated_states")).hasToString("[\"buffered\"]");
+      assertThat(
+              runCommand(cluster, "inspect", "channel", "tasks", "--values", "--limit", 2)
+                  .requireOutput())
+          .doesNotContain("1 MiB");
+    }
+  }
+
+  @Test
   void listsTheFilesOfASubscription() throws IOException {
     try (TestCluster cluster = TestCluster.start();
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {

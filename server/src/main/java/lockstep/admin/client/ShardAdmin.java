@@ -117,18 +117,23 @@ public final class ShardAdmin {
         .orElse(List.of());
   }
 
+  /** {@code isTruncated} if the listing of some source has ended at its size limit. */
+  public record PeekedValues(ValueListing listing, boolean isTruncated) {}
+
   /**
    * Returns the oldest values of {@code sources}, which are channels or feeds, or null if none
    * exists.
    */
-  public @Nullable ValueListing peekValues(List<ObjectName> sources, ValueState state, int limit)
+  public @Nullable PeekedValues peekValues(List<ObjectName> sources, ValueState state, int limit)
       throws IOException {
     ValueListing listing = null;
+    boolean isTruncated = false;
     for (ObjectName source : sources) {
       ShardQuery query = new ShardQuery.ListValues(new Operation.PeekValues(source, state, limit));
       int shard = new ShardMap(status.shards().size()).getOwner(source);
       Result result = ((ShardReport.Values) inspectShard(shard, query)).result();
       if (result instanceof Result.Peeked peeked) {
+        isTruncated |= peeked.listing().isTruncated(limit);
         listing =
             listing == null ? peeked.listing() : listing.mergeListing(peeked.listing(), limit);
       } else if (result instanceof Result.Lagged) {
@@ -136,7 +141,7 @@ public final class ShardAdmin {
             "the subscription has missed values, and has none until its next seek; see `lockstep inspect topics`");
       }
     }
-    return listing;
+    return listing == null ? null : new PeekedValues(listing, isTruncated);
   }
 
   public Reports inspectAllShards(ShardQuery query) throws IOException {
