@@ -24,6 +24,7 @@ import lockstep.peer.PeerDirectory;
 import lockstep.replica.ShardLoops;
 import lockstep.replica.context.NodeServices;
 import lockstep.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The placement controller. The working node with the lowest id moves replicas and leaders for
@@ -101,15 +102,28 @@ final class Balancer {
       recordState(unhealthySinceNanosByNode, nodeId, !peer.isHealthyFor(0, loop.nanoTime()));
       recordState(failedSinceNanosByNode, nodeId, !isWorking(nodeId));
     }
-    if (isLeading && (directory.isDegraded() || directory.isSlow() || monitor.isColdAndBehind())) {
+    String evacuationCause = isLeading ? findEvacuationCause() : null;
+    if (evacuationCause != null) {
       createLeaderPlanner(assessNodes())
           .planEvacuation(ownNodeId, this::isBetterThanOwnNode)
-          .forEach(this::applyChange);
+          .forEach(change -> applyChange(change, evacuationCause));
     }
     if (isRoundDue) {
       directory.setNeededByColdPeer(isBusy() && hasWarmingPeer());
       runRound();
     }
+  }
+
+  /** Returns why this node must hand over all its shards, or null. */
+  private @Nullable String findEvacuationCause() {
+    if (directory.isDegraded()) {
+      return "this node is degraded";
+    } else if (directory.isSlow()) {
+      return "this node is slow";
+    }
+    return monitor.isColdAndBehind()
+        ? "this node has a backlog, and its JVM has not warmed up"
+        : null;
   }
 
   private boolean isBetterThanOwnNode(NodeLoad load) {
@@ -156,14 +170,16 @@ final class Balancer {
 
   void handleChange(int plannerNodeId, PlacementChange change) {
     if (plannerNodeId == getPlannerNodeId()) {
-      applyChange(change);
+      applyChange(change, "that evens out the load");
     }
   }
 
-  private void applyChange(PlacementChange change) {
+  private void applyChange(PlacementChange change, String transferCause) {
     loops.executeOnHost(
         change.shard(),
-        host -> host.stepLeader(leader -> leader.getMaintenance().handlePlacementChange(change)));
+        host ->
+            host.stepLeader(
+                leader -> leader.getMaintenance().handlePlacementChange(change, transferCause)));
   }
 
   private void runRound() {

@@ -1,10 +1,14 @@
 package lockstep.simulation.placement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static lockstep.simulation.placement.LoadedCluster.BUSY_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.List;
 import java.util.function.Predicate;
 import lockstep.cluster.ClusterDescriptor.NodeState;
 import lockstep.simulation.cluster.SimulatedServer;
@@ -110,6 +114,30 @@ class SteadinessTest {
     busyServer.endOutage();
     scheduler.runFor(40 * SECOND);
     assertThat(load.countLeaders(busyServer)).isGreaterThan(1);
+  }
+
+  @Test
+  void logsThatAColdServerReturnsItsShardsBecauseItIsCold() {
+    load.setCompilationDuration(6 * SECOND);
+    busyServer.startOutage(false);
+    scheduler.runFor(SECOND);
+    busyServer.endOutage();
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      scheduler.runFor(40 * SECOND);
+    } finally {
+      System.setErr(standardError);
+    }
+    String toColdServer = "handing over to node " + busyServer.getOptions().nodeId();
+    List<String> lines =
+        log.toString(UTF_8).lines().filter(line -> line.contains("handing over")).toList();
+    assertThat(lines)
+        .filteredOn(line -> line.contains(toColdServer))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith("that evens out the load"));
+    assertThat(lines).anyMatch(line -> line.endsWith("its JVM has not warmed up"));
   }
 
   @Test

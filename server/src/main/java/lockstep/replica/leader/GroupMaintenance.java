@@ -95,15 +95,19 @@ public final class GroupMaintenance {
     sampleBusyNanos = busyNanos;
   }
 
-  /** Carries out {@code change} if it still applies. The planner asks again otherwise. */
-  public void handlePlacementChange(PlacementChange change) {
+  /**
+   * Carries out {@code change} if it still applies. The planner asks again otherwise.
+   *
+   * @param transferCause what the log gives as the reason, if {@code change} is a hand-over
+   */
+  public void handlePlacementChange(PlacementChange change, String transferCause) {
     if (!leader.canChangeMembership() || !raft.getMembership().equals(change.expected())) {
       return;
     }
     switch (change.kind()) {
       case ADD_REPLICA -> addReplica(change.nodeId());
       case REMOVE_REPLICA -> removeReplica(change.nodeId());
-      case TRANSFER_LEADERSHIP -> tryTransfer(change.nodeId(), describeTransferCause());
+      case TRANSFER_LEADERSHIP -> tryTransfer(change.nodeId(), transferCause);
     }
   }
 
@@ -204,13 +208,6 @@ public final class GroupMaintenance {
       }
     }
     return null;
-  }
-
-  private String describeTransferCause() {
-    if (directory.isDegraded()) {
-      return "this node is degraded";
-    }
-    return isSlow() ? "this node is slow" : "that evens out the load";
   }
 
   private boolean isSlow() {
