@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a listener's connections whose handshake has not been accepted. The host with the most
- * loses one, so that it cannot lock out the others. Thread-safe.
+ * loses one, so that it cannot lock out the others: its oldest after 3 s, and otherwise its newest.
+ * Thread-safe.
  */
 final class PendingHandshakes {
   private final int maxCount;

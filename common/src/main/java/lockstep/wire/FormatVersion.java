@@ -1,8 +1,35 @@
 package lockstep.wire;
 
 /**
- * One number versions the protocol and everything that is stored. docs/upgrades.md has the rules
- * for a new version.
+ * One number versions the protocol and everything that is stored.
+ *
+ * <p>In a handshake each side has a range of versions, and the ranges must overlap. A node's range
+ * for peers starts at the cluster's version, and its range for clients ends there.
+ *
+ * <p>To add a version, set {@link #SUPPORTED} to the last released version and the new one. Delete
+ * the code that speaks the version before those, but keep the code that reads its stored data.
+ * Never change the tag, the components or the meaning of a released record, nor the order of an
+ * enum. Add a record with a new tag, and use it only where its reader is known to have it:
+ *
+ * <ul>
+ *   <li>A log command, a rule for applying one, or a message between shards: once {@code
+ *       state.version} has reached the version. A leader that receives such a message first calls
+ *       {@code raiseVersion}, because the message proves that the cluster has it.
+ *   <li>A snapshot field: the same, both to write and to read it.
+ *   <li>A message between nodes: once {@code ClusterDescriptor.version} has reached it.
+ *   <li>A request of a client or an administrator: once the server has said that the cluster has
+ *       reached it. The receiver may be a server of the previous release.
+ *   <li>A message to a client: if it answers a new request, or the client's handshake offered the
+ *       version.
+ *   <li>The layout of a file: if the release's oldest version has it. So one release learns to read
+ *       a layout, and the next writes it.
+ * </ul>
+ *
+ * <p>{@code NextRelease}, in the tests of the harness, adds a message, a log command and a snapshot
+ * field as an example. When a release supports two versions, the simulator starts each cluster with
+ * the older one, and most seeds upgrade, roll back and finalize under faults. {@code
+ * UpgradeSimulationTest} does that with {@code NextRelease}, and {@code UpgradeProcessTest} with
+ * real processes.
  */
 public final class FormatVersion {
 

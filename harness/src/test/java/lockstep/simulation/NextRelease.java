@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import lockstep.wire.FormatVersion;
 
 /**
- * A release that exists only in tests, written as docs/upgrades.md prescribes. Its version adds a
- * message, a log command and a snapshot field: each leader greets the next shard, which counts the
- * greetings.
+ * A release that exists only in tests, written as {@code FormatVersion} prescribes. Its version
+ * adds a message, a log command and a snapshot field: each leader greets the next shard, which
+ * counts the greetings.
  */
 final class NextRelease {
   static final String NAME = "next";

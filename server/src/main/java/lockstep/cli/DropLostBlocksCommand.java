@@ -17,8 +17,8 @@ import picocli.CommandLine.Option;
     name = "drop-lost-blocks",
     sortOptions = false,
     description = {
-      "Delete the files of topics that are damaged on every running replica, with the earlier values",
-      "of their partitions. A subscription that needs those values then throws :lockstep/lagged."
+      "Delete the files of topics that are damaged on every running replica, with the earlier values of their partitions.",
+      "A subscription that needs those values then throws :lockstep/lagged."
     })
 final class DropLostBlocksCommand extends AdminCommand {
   /** The servers delete the files after their next snapshots. */

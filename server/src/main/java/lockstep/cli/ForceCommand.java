@@ -16,8 +16,7 @@ import picocli.CommandLine.Option;
     name = "force",
     sortOptions = false,
     description = {
-      "Recover the shards that have lost a majority of their replicas for good, or that wait",
-      "after a restart for a server that will not return.",
+      "Recover the shards that have lost a majority of their replicas for good, or that wait after a restart for a server that will not return.",
       "It is final, and can lose acknowledged writes. If the servers can come back, start them instead."
     })
 final class ForceCommand extends AdminCommand {

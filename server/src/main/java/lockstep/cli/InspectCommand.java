@@ -97,7 +97,12 @@ final class InspectCommand {
     }
   }
 
-  @Command(name = "value", description = "Print the value of an atom or a ref.")
+  @Command(
+      name = "value",
+      description = {
+        "Print the value of an atom or a ref.",
+        "No application code is loaded, so a view of a sorted collection that needs such code is shown as a subseq form. --json adds the kind, size and metadata."
+      })
   static final class PrintValue extends Subject {
     /** {@code value} and {@code metadata} are as Clojure prints them. */
     private record Description(
@@ -176,7 +181,10 @@ final class InspectCommand {
 
   @Command(
       name = "busiest",
-      description = "List the names with the most requests in the last 10 s, from a sample.")
+      description = {
+        "List the names with the most requests in the last 10 s, from a sample.",
+        "The sample is 1 request in 32. A transaction counts for the keys that it used and the channels that it put on."
+      })
   static final class ListBusiest extends Subject {
     private record Ranking(List<RankingReport.KeyRow> keys) {}
 

@@ -7,7 +7,12 @@ import lockstep.admin.client.ShardAdmin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "move-key", description = "Move an atom or a ref to a pool, or to its home.")
+@Command(
+    name = "move-key",
+    description = {
+      "Move an atom or a ref to a pool, or to its home.",
+      "For tests: the cluster undoes the move within seconds unless the load requires it."
+    })
 final class MoveKeyCommand extends AdminCommand {
   @Parameters(index = "0", paramLabel = "NAME", description = "Name of an atom or a ref.")
   String objectName = "";

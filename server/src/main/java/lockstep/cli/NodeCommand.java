@@ -18,7 +18,10 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand {
   @Command(
       name = "add",
-      description = "Add a running server, or give a node a new address. Replicas then move to it.")
+      description = {
+        "Add a running server. Replicas then move to it.",
+        "For a known node id, change its address or zone, or cancel its drain."
+      })
   static final class Add extends AdminCommand {
     @Parameters(
         paramLabel = "HOST:PORT",

@@ -32,7 +32,10 @@ final class ServerCommand implements Callable<Integer> {
       description = "Listen on an address other than loopback without TLS.")
   boolean allowsInsecureNetwork;
 
-  @Option(names = "--check", description = "Validate the configuration and exit.")
+  @Option(
+      names = "--check",
+      description =
+          "Validate the configuration and exit. Also refuses a max-state-size above the heap and a disk-quota that leaves no room for data, about which a start only warns.")
   boolean isCheckOnly;
 
   /** Ties the server's lifetime to the process that started it. */

@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Print the state of a cluster's nodes and shards.")
+@Command(
+    name = "status",
+    description = "Print the state of a cluster's nodes and shards.",
+    footerHeading = "%nKeys of --json:%n",
+    footer = {
+      "healthy: every replica is a caught-up voter, no key is stuck, and no node is stopping, stalled on its disk, or short of disk or heap.",
+      "cluster_id, version: the id is fixed at the creation; upgrades raise the version.",
+      "problems[]: is_outage (some requests fail), description, next_step, command (or null). Outages come first.",
+      "nodes[]: id, address, zone, up, refusal (why a running node gave no status, or null), draining, shortage (disk, heap or null), replica_count, leader_count, wal_bytes, release (name, versions, promised_version, client_counts).",
+      "stuck_keys[]: names that a transaction of an unreachable shard holds, up to 100 per shard.",
+      "shards[]: id, leader (or null), replicas, healthy, term, and the leader's counts (or null): session_count, retained_result_count, object_count, state_bytes, buffered_value_count, held_delivery_count, pending_transaction_count, adopted_key_count (keys that have moved to it), move_count (moves of its own keys)."
+    })
 final class StatusCommand extends AdminCommand {
   private static final String NODE_FORMAT = "%-5s %-22s %-12s %-14s %8s %7s %8s  %s%n";
   private static final String SHARD_FORMAT = "%-6s %-7s %-16s %-8s %10s %9s%n";

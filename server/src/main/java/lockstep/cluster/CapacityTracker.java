@@ -13,6 +13,10 @@ import lockstep.raft.Member;
 /**
  * Decides which replicas fit on a node. Every member counts with the size of its shard's largest
  * replica, so a learner takes its room before it has received anything.
+ *
+ * <p>A replica goes only to a node whose state then stays within 15/16 of {@code max-state-size},
+ * and whose disk keeps 9/8 of its reserve. A move for balance alone leaves an eighth of both free.
+ * A returning node gives up the replicas that have outgrown its heap.
  */
 public final class CapacityTracker {
   /** A node needs disk for this many snapshots besides the current one of each replica. */

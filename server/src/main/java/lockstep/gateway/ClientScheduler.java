@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Shares a loop's time between its clients, by start-time fair queueing. Their work runs at once
  * while the loop keeps up. Otherwise it waits behind the loop's other input, which finishes work
  * that has started: replication and the steps of transactions. Confined to that loop.
+ *
+ * <p>The slow calls of transactions on several shards have one share together. A server keeps its
+ * shards during a slow call, unless that takes 64 failure timeouts.
  */
 public final class ClientScheduler {
   /** Work for clients, or for one input, after which the loop handles its other input. */

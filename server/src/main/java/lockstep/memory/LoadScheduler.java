@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Bounds the memory of the replicas that are loading. The past peaks of several shards may not fit
  * in the heap together, so only one load at a time has no limit of its own. The others share one.
  * Thread-safe.
+ *
+ * <p>The shared limit is half of {@code max-state-size}. Shards that have together shrunk by an
+ * eighth of that setting get new snapshots, so that a restart fits in the same heap.
  */
 public final class LoadScheduler {
   /** Leaves a background thread for other work. */

@@ -11,7 +11,12 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.MonitorClient;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the status page's data from all nodes. Confined to the thread of {@code executor}. */
+/**
+ * Collects the status page's data from all nodes. Confined to the thread of {@code executor}.
+ *
+ * <p>It reads the counters of every live node every 2 s, and asks for the rest only while a page is
+ * open.
+ */
 final class ClusterObserver {
   /** More than the page shows, because the rate of one key can be spread over several nodes. */
   private static final int RANKING_LENGTH_PER_NODE = 50;

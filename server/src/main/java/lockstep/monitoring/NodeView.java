@@ -67,7 +67,12 @@ record NodeView(
         .sum();
   }
 
-  /** Returns why the node is not ready, or null. Some shards without a majority are no reason. */
+  /**
+   * Returns why the node is not ready, or null. Some shards without a majority are no reason. Lost
+   * replicas that fit on no server are one on the former servers of their shards, on each server
+   * that they need or that has none of them, and on each that {@code force} recorded as lost. Once
+   * one peer has reached the node, the others have 8 failure timeouts to do so.
+   */
   @Nullable String findReadinessProblem() {
     if (health.isDegraded()) {
       return "the server is stopping, or its disk has stalled";

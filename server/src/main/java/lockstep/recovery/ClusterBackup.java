@@ -29,6 +29,15 @@ import org.slf4j.LoggerFactory;
  * Takes an online backup. Every leader holds its inputs until all have done so, then captures its
  * state and resumes. The captures are therefore the state of the whole cluster at one instant, as a
  * power loss would leave it, and the ordinary protocols finish what was in flight after a restore.
+ *
+ * <p>The command waits 30 s for every shard to have a leader. If it dies during the pause, the
+ * leaders resume after 100 ms; that limit doubles with each retry, up to 2 s. It starts again, up
+ * to 8 times, if a server fails or a leader changes during the pause. A later leader change has no
+ * effect.
+ *
+ * <p>A server keeps the values that are overwritten before their shard is copied, and the command
+ * needs only a few buffers. The output is written as {@code FILE.*.partial}, synced and renamed, so
+ * only SIGKILL or a power loss leaves a partial file.
  */
 public final class ClusterBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterBackup.class);

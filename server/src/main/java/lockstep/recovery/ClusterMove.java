@@ -17,7 +17,13 @@ import lockstep.storage.VersionPromise;
 import lockstep.transport.Address;
 import lockstep.wire.FormatVersion;
 
-/** Prepares the copied data directories of a stopped cluster for their servers. */
+/**
+ * Prepares the copied data directories of a stopped cluster for their servers.
+ *
+ * <p>It verifies every checksum, and that no snapshot is missing, before it changes anything. It
+ * takes the files of a server that was started on the copy out of their quarantine, unless that
+ * server has received replicas since.
+ */
 public final class ClusterMove {
   /** {@code wasQuarantined}: a server had been started on the copy, and its files are back. */
   public record Adopted(int nodeId, long clusterId, boolean wasQuarantined) {}

@@ -23,6 +23,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Creates a cluster with a new id from a backup. It exists only once every replica has its state.
+ *
+ * <p>It completes the transactions that had committed at the instant of the backup, drops the
+ * others, and ends all sessions. It needs memory for one shard, the transactions in flight and the
+ * moved keys. Replicas are placed by shard number, and nothing changes if those of a server would
+ * exceed 125% of its {@code max-state-size}.
+ *
+ * <p>A repeated restore leaves a cluster from the same file as it is, with a warning. {@code init}
+ * and {@code dev} without {@code --restore} refuse servers that hold part of a restore.
  */
 public final class ClusterRestore {
   private static final int CHUNK_BYTES = 1 << 20;

@@ -31,6 +31,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans and carries out the recovery of every shard that has lost its majority, or whose restarted
  * majority waits for an absent voter.
+ *
+ * <p>A shard continues from the copy with the latest log, including entries that the copy did not
+ * know to be committed. A quarantined copy counts up to its first damaged byte. If the copy has
+ * every committed entry, transactions in flight commit or abort as a whole. A shard that only waits
+ * keeps its replicas and sessions, and a replica that returns to it is saved as an unchosen file
+ * only if it has entries that the leader lacks.
+ *
+ * <p>A forced history replaces another only if it descends from it, or if the operator named it
+ * against that one; never by a clock, a term or a counter. A shard remembers its last 32 such
+ * predecessors, and a recovery by release 0.3.0 or earlier recorded none. If a replica of any other
+ * forced history returns, the shard keeps both. It also stops, unless both recoveries only ended a
+ * wait and one history has a running majority.
+ *
+ * <p>A moved key loses only what its pool loses. A forced home gets the pool's writes again, also
+ * those of a key that had returned, and serves atoms and refs once shards 0 to 7 have leaders. A
+ * pool keeps a return until all replicas of the home have it, and its last 512 KiB of returns in
+ * any case. So only a copy that was rolled back, damaged or already replaced can lack a return that
+ * no pool has. Its server then logs the keys that continue from their values at the move. In an
+ * unchosen file, a moved key has the value of its home's copy.
+ *
+ * <p>Servers keep a client's proof of lost writes in memory only.
  */
 public final class ForcedRecovery implements Closeable {
   /** A server may first have to read all its quarantined files. */

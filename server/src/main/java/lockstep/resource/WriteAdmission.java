@@ -11,6 +11,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides from the latest {@link ResourceStatus} what a node may write: its leaders' inputs, and
  * the entries and snapshots that other leaders send. Thread-safe.
+ *
+ * <p>Under disk pressure a leader logs at most 4% of {@code disk-reserve} per second for the
+ * affected shards, and an eighth of that at the critical level. Above that rate, sessions that log
+ * over 16 KB per second on a shard take turns. If that does not suffice, all inputs of the shard
+ * wait.
+ *
+ * <p>A catch-up stops at the free space that {@link DiskThresholds} sets for its size. The replica
+ * then does not count for its shard's majority. Unless the node has a quarantine to delete, it
+ * stays behind, and under pressure, until an operator adds space.
  */
 public final class WriteAdmission {
   /** What a leader does with its inputs. */

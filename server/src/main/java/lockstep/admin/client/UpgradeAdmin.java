@@ -7,7 +7,22 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 
-/** Raises the version of a cluster whose servers have all been upgraded. */
+/**
+ * Raises the version of a cluster whose servers have all been upgraded.
+ *
+ * <ol>
+ *   <li>Every node syncs the file {@code min-version}, its promise. A release without that version
+ *       then refuses to start, so no rollback can race with the next step.
+ *   <li>The command raises the version in the node list, which the nodes store and gossip. The
+ *       highest version prevails, so no shard has to order the changes.
+ *   <li>Each leader appends {@code SetFormatVersion}. The later entries, and the snapshots that
+ *       cover it, follow the new version on every replica.
+ * </ol>
+ *
+ * <p>A node without a promise, because it joined meanwhile or lost its disk, makes one when it
+ * learns the version. If its release lacks that version, its peers refuse it, or it stops with an
+ * error.
+ */
 public final class UpgradeAdmin {
   /** The cluster's version before and after the command. */
   public record Outcome(int previousVersion, int version) {}

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the operations of clients against their permissions, {@link Limits}, resource pressure and
  * quotas, before they are logged.
+ *
+ * <p>Under resource pressure, a put outside a transaction is admitted only on a channel that has a
+ * taker and holds less than 64 KiB. From 125% of {@code max-state-size}, the channel and the new
+ * value must take less than 4 KiB.
  */
 final class OperationChecks {
   /** The size up to which a channel that has a taker accepts puts despite resource pressure. */

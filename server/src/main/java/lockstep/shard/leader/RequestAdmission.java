@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the requests of each session in sequence order, and passes each to the part that runs it.
+ *
+ * <p>A write that has used half of its time is refused once less remains than 250 ms plus twice the
+ * predicted latency, and an expired read is dropped. A wrong client clock can only cause a refusal
+ * or a late run. A transaction that has queued for its keys runs up to the sandbox's limits,
+ * whatever its deadline. The requests of a closed connection that have not been admitted are
+ * dropped.
  */
 final class RequestAdmission {
   /** How long a transaction waits for memory while none of its session's transactions ends. */

@@ -22,6 +22,10 @@ import lockstep.shard.state.Command;
  * network failure instead, and such clients delay each other's handshakes. So that timeout is
  * granted once per host, or per {@link #CLIENTS_PER_RECONNECT_TIMEOUT} clients, and restarts with
  * each reconnection, up to the taker timeout.
+ *
+ * <p>An idle client is heard once a second, so the taker timeout lasts at least 1,150 ms plus a
+ * fifth of the failure timeout. After the loss of a client's gateway or a change of leader, it and
+ * the session timeout last at least 4 failure timeouts.
  */
 public final class SessionExpiry {
   /**

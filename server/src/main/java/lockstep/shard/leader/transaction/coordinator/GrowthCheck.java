@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses a transaction that would add data to a shard whose node is short of disk or heap, or
  * under a prefix whose quota is used up.
+ *
+ * <p>Under pressure, the writes and puts on the affected shards must add less than the
+ * transaction's acknowledgements free on such shards, with 256 bytes to spare for each. A channel
+ * value counts as its size plus 256 bytes. At the critical level nothing is to spare, and a channel
+ * value counts as its size plus 64 bytes.
  */
 final class GrowthCheck {
   /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */

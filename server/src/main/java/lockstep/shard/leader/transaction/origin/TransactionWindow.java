@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Predicts how long a shard's next transaction takes, by Little's law, so that a backlog waits
  * before admission, where it costs nothing to refuse, and not in the queues of keys.
+ *
+ * <p>The later requests of its client on that shard wait with a transaction. A client can always
+ * run one transaction, and those that acknowledge a value.
  */
 public final class TransactionWindow {
   /** The time constant of the completion rate. */
