@@ -59,3 +59,16 @@ loading out of it. On an overloaded machine (load average about 100 on 32 cores)
 ## Not done
 
 A restore cannot change the shard count, or restore one shard into a running cluster. Backups are not incremental.
+
+## Measurement
+
+The dispatch job at full size (2,000,000 atoms, 50,000 refs, 64 shards), with a backup under load, a restore and an audit of every object.
+Three servers and the clients ran on 4 cores of a machine that other jobs kept overloaded, so the times are rough.
+
+```sh
+mvn -pl harness -am test -Dtest='BackupUnderLoadTest#everyTask*' -DbackupScale=1
+```
+
+| State | File | Pause | Copy | Verification | Upload to 3 replicas | Audit |
+|---|---|---|---|---|---|---|
+| 797 MiB | 61 MiB; the job's text compresses well | 38 ms | About 25 s, with 14,395 tasks applied meanwhile | About 6 s | About 25 s | Passed |

@@ -15,28 +15,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No server can be scraped."
-          runbook: docs/operations.md#first-checks
+          runbook: docs/troubleshooting.md#a-server-exits-or-is-not-ready
       - alert: LockstepNotReady
         expr: lockstep_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready; /readyz says why."
-          runbook: docs/operations.md#first-checks
+          runbook: docs/troubleshooting.md#a-server-exits-or-is-not-ready
       - alert: LockstepShardWithoutLeader
         expr: min by (job) (lockstep_shards_without_leader) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no leader."
-          runbook: docs/operations.md#lost-majority-and-backup
+          runbook: docs/troubleshooting.md#requests-fail-or-time-out
       - alert: LockstepShardStalled
         expr: sum by (job) (lockstep_shards_stalled) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards commit no writes, because disks have stalled or are full."
-          runbook: docs/operations.md#first-checks
+          runbook: docs/troubleshooting.md#requests-fail-or-time-out
       - alert: LockstepUnderReplicated
         expr: sum by (job) (lockstep_shards_under_replicated) > 0
         for: 10m
@@ -50,7 +50,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} keys wait for an unreachable shard."
-          runbook: docs/operations.md#lost-majority-and-backup
+          runbook: docs/troubleshooting.md#requests-fail-or-time-out
       - alert: LockstepRefusingWrites
         expr: lockstep_shortage == 1
         for: 30s
@@ -100,14 +100,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shards change their leader over 3 times in 10 minutes; the logs give the causes."
-          runbook: docs/operations.md#first-checks
+          runbook: docs/troubleshooting.md#leaders-change-often
       - alert: LockstepBacklogGrowing
         expr: deriv(sum by (job) (lockstep_channel_backlog_values)[10m:30s]) > 1
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "Channels have filled faster than they drain for 30 minutes."
-          runbook: docs/operations.md#first-checks
+          runbook: docs/troubleshooting.md#a-channels-backlog-grows-or-a-task-is-stuck
       # A copy with a selector such as {channel="tasks"} gives one channel a threshold of its own.
       - alert: LockstepChannelValueOld
         expr: max by (job, channel, kind) (lockstep_monitored_channel_oldest_age_seconds) > 300
