@@ -19,7 +19,7 @@ import lockstep.wire.WireReader;
  * shard has had segments of topics, a length of 0 and their manifest precede that.
  */
 public final class SnapshotFormat {
-  /** Formats 1 and 2 have only {@code prefix}. See {@link RaftLog#listTermStarts}. */
+  /** Formats 1 and 2 have only {@code prefix}. See {@link lockstep.raft.RaftLog#listTermStarts}. */
   public record Header(LogPrefix prefix, List<EntryId> termStarts, SegmentManifest manifest) {}
 
   private record LogHeader(LogPrefix prefix, List<EntryId> termStarts) {}
