@@ -11,8 +11,8 @@
 
 (def ^:private task-count 10)
 
-(defn connect [servers]
-  (ls/connect servers))
+(defn connect [servers credential]
+  (ls/connect servers (cond-> {:name "sample"} credential (assoc :tls (str credential)))))
 
 (defn- create-value [index]
   {:index index :tags #{:a :b} :ratio 1/3 :text (apply str (repeat 200 index))})
@@ -20,7 +20,7 @@
 (defn- get-accounts [client]
   (mapv #(ls/ref client (str "account/" %)) (range object-count)))
 
-(defn- check-equal [subject expected actual]
+(defn check-equal [subject expected actual]
   (when (not= expected actual)
     (throw (AssertionError. (str subject ": expected " (pr-str expected) ", found " (pr-str actual))))))
 

@@ -1,14 +1,12 @@
 package lockstep.cli;
 
-import static lockstep.cli.CommandOutcome.runCommand;
+import static lockstep.cli.CommandOutcome.runAdminCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
 import lockstep.admin.client.Polling;
 import lockstep.client.ClientOptions;
 import lockstep.client.LockstepClient;
@@ -31,17 +29,6 @@ class AccessCommandTest {
   private static final int NAME_COUNT = 16;
 
   @TempDir Path directory;
-
-  private static CommandOutcome run(LocalCluster cluster, Object... arguments) {
-    Path credential = cluster.getCredentialFile(CredentialRole.ADMINISTRATOR);
-    return runCommand(
-        Stream.of(
-                List.of(arguments),
-                List.of("--servers", cluster.getServerList()),
-                credential == null ? List.of() : List.of("--tls", credential))
-            .flatMap(List::stream)
-            .toArray());
-  }
 
   private static LockstepClient connect(LocalCluster cluster) {
     return LockstepClient.connect(
@@ -72,7 +59,8 @@ class AccessCommandTest {
     cluster
         .getAdmin()
         .awaitStatus("all leaders", Duration.ofSeconds(60), status -> status.hasAllLeaders());
-    assertThat(run(cluster, "access", "list").requireOutput()).isEqualTo(expectedListing);
+    assertThat(runAdminCommand(cluster, "access", "list").requireOutput())
+        .isEqualTo(expectedListing);
   }
 
   @Test
@@ -80,21 +68,23 @@ class AccessCommandTest {
     Path file = directory.resolve("access.backup");
     String listing;
     try (TestCluster cluster = TestCluster.start(options -> options.enableTls().setShardCount(4))) {
-      run(cluster, "grant", CLIENT, "--prefix", "own/", "--allow", "Write, read").requireOutput();
-      run(cluster, "grant", CLIENT, "--prefix", "other/", "--allow", "write").requireOutput();
-      run(cluster, "quota", "--prefix", "own/", "--max-bytes", "2GiB").requireOutput();
+      runAdminCommand(cluster, "grant", CLIENT, "--prefix", "own/", "--allow", "Write, read")
+          .requireOutput();
+      runAdminCommand(cluster, "grant", CLIENT, "--prefix", "other/", "--allow", "write")
+          .requireOutput();
+      runAdminCommand(cluster, "quota", "--prefix", "own/", "--max-bytes", "2GiB").requireOutput();
       try (LockstepClient client = connect(cluster)) {
         getAtom(client, "own/0").create("value");
         getAtom(client, "other/0").create("value");
-        run(cluster, "revoke", CLIENT, "--prefix", "other/").requireOutput();
+        runAdminCommand(cluster, "revoke", CLIENT, "--prefix", "other/").requireOutput();
         assertDenied(client, "other/");
       }
-      listing = run(cluster, "access", "list").requireOutput();
+      listing = runAdminCommand(cluster, "access", "list").requireOutput();
       assertThat(listing)
           .containsIgnoringWhitespaces("(nobody) - \"other/\"")
           .containsIgnoringWhitespaces(CLIENT + " read,write \"own/\"")
           .containsPattern(" [1-9]\\d +2147483648 +\"own/\"");
-      run(cluster, "backup", "--output", file).requireOutput();
+      runAdminCommand(cluster, "backup", "--output", file).requireOutput();
 
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         cluster.restart(nodeId);
@@ -112,7 +102,7 @@ class AccessCommandTest {
           "the forced recovery",
           Duration.ofSeconds(60),
           () -> {
-            String output = run(cluster, "force", "--accept-data-loss").output();
+            String output = runAdminCommand(cluster, "force", "--accept-data-loss").output();
             return cluster.getStatus().hasAllLeaders() && output.contains("forced") ? null : output;
           });
       assertPolicyHolds(cluster, listing);
@@ -126,7 +116,7 @@ class AccessCommandTest {
             TestCluster.start(options -> options.setShardCount(4).setBackup(backup));
         LockstepClient client = connect(withoutTls)) {
       assertDenied(client, "own/");
-      run(withoutTls, "access", "open", "--prefix", "own/").requireOutput();
+      runAdminCommand(withoutTls, "access", "open", "--prefix", "own/").requireOutput();
       assertThat(getAtom(client, "own/0").deref()).isEqualTo("value");
     }
   }
@@ -134,22 +124,24 @@ class AccessCommandTest {
   @Test
   void badInputNamesItsCauseAndChangesNothing() throws IOException {
     try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1))) {
-      run(cluster, "grant", "ana", "--prefix", "a/", "--allow", "read")
+      runAdminCommand(cluster, "grant", "ana", "--prefix", "a/", "--allow", "read")
           .assertFailure(2, "grants need mutual TLS");
-      run(cluster, "grant", "ana", "--prefix", "a/", "--allow", "read,delete")
+      runAdminCommand(cluster, "grant", "ana", "--prefix", "a/", "--allow", "read,delete")
           .assertFailure(2, "unknown permission \"delete\"");
-      run(cluster, "grant", "CN=ana", "--prefix", "a/", "--allow", "read")
+      runAdminCommand(cluster, "grant", "CN=ana", "--prefix", "a/", "--allow", "read")
           .assertFailure(2, "invalid client name");
-      run(cluster, "revoke", "ana", "--prefix", "a/").assertFailure(2, "has no grant on \"a/\"");
-      run(cluster, "access", "open", "--prefix", "a/").assertFailure(2, "not a protected prefix");
-      run(cluster, "quota", "--prefix", "a/", "--max-bytes", "2GB")
+      runAdminCommand(cluster, "revoke", "ana", "--prefix", "a/")
+          .assertFailure(2, "has no grant on \"a/\"");
+      runAdminCommand(cluster, "access", "open", "--prefix", "a/")
+          .assertFailure(2, "not a protected prefix");
+      runAdminCommand(cluster, "quota", "--prefix", "a/", "--max-bytes", "2GB")
           .assertFailure(2, "KiB, MiB or GiB");
-      run(cluster, "quota", "--prefix", "a".repeat(513), "--max-bytes", "1")
+      runAdminCommand(cluster, "quota", "--prefix", "a".repeat(513), "--max-bytes", "1")
           .assertFailure(2, "at most 512 bytes");
-      run(cluster, "quota", "--prefix", "a/", "--max-bytes", "1KiB").requireOutput();
-      run(cluster, "quota", "--prefix", "a/", "--max-bytes", "none").requireOutput();
+      runAdminCommand(cluster, "quota", "--prefix", "a/", "--max-bytes", "1KiB").requireOutput();
+      runAdminCommand(cluster, "quota", "--prefix", "a/", "--max-bytes", "none").requireOutput();
 
-      assertThat(run(cluster, "access", "list", "--json").requireOutput())
+      assertThat(runAdminCommand(cluster, "access", "list", "--json").requireOutput())
           .isEqualToIgnoringWhitespace("{\"protections\":[],\"quotas\":[]}");
     }
   }

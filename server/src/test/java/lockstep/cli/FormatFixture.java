@@ -63,13 +63,19 @@ final class FormatFixture {
       for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
         cluster.kill(nodeId);
       }
-      Files.createDirectories(fixture.getParent());
-      Files.deleteIfExists(fixture);
-      try (FileSystem archive = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
-        Files.copy(backup, archive.getPath(BACKUP_NAME));
-        for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
-          Directories.copyTree(cluster.getDataDirectory(nodeId), archive.getPath("node-" + nodeId));
-        }
+      writeArchive(fixture, cluster, backup);
+    }
+  }
+
+  /** Replaces {@code fixture} by the data directories of the stopped cluster, and {@code files}. */
+  static void writeArchive(Path fixture, LocalCluster cluster, Path... files) throws IOException {
+    Files.deleteIfExists(fixture);
+    try (FileSystem archive = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
+      for (Path file : files) {
+        Files.copy(file, archive.getPath(file.getFileName().toString()));
+      }
+      for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
+        Directories.copyTree(cluster.getDataDirectory(nodeId), archive.getPath("node-" + nodeId));
       }
     }
   }

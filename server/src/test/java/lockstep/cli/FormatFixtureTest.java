@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories and the backup that each format version wrote. A failure here means
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(180)
 class FormatFixtureTest {
   /** The current version gets its fixture when it is released. */
-  private static final int LATEST_RELEASED_VERSION = 3;
+  private static final int LATEST_RELEASED_VERSION = 4;
 
   @TempDir Path directory;
 
@@ -45,6 +46,7 @@ class FormatFixtureTest {
   static void regenerateOnRequest() throws Exception {
     if (Boolean.getBoolean("regenerateFixture")) {
       FormatFixture.writeFixture(getFixturePath(FormatVersion.SUPPORTED.newest()));
+      FeatureFixture.writeFixture(getFeatureFixturePath(FormatVersion.SUPPORTED.newest()));
     }
   }
 
@@ -56,15 +58,26 @@ class FormatFixtureTest {
     return Path.of("src/test/resources/format-" + formatVersion + ".zip");
   }
 
+  private static Path getFeatureFixturePath(int formatVersion) {
+    return Path.of("src/test/resources/format-" + formatVersion + "-features.zip");
+  }
+
   private void extractFixture(int formatVersion) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(getFixturePath(formatVersion))) {
+    extractArchive(getFixturePath(formatVersion));
+  }
+
+  private void extractArchive(Path fixture) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
       Directories.copyTree(archive.getPath("/"), directory);
     }
   }
 
   /** Returns a stopped cluster on free ports, whose data directories are those of the fixture. */
   private TestCluster installDirectories() throws IOException {
-    TestCluster cluster = TestCluster.start();
+    return installDirectories(TestCluster.start());
+  }
+
+  private TestCluster installDirectories(TestCluster cluster) throws IOException {
     for (int nodeId = 0; nodeId < FormatFixture.SERVER_COUNT; nodeId++) {
       cluster.kill(nodeId);
       FileTrees.deleteRecursively(cluster.getDataDirectory(nodeId));
@@ -104,6 +117,29 @@ class FormatFixtureTest {
       assertThat(adoptDirectories(cluster).requireOutput()).doesNotContain("quarantine");
       startServers(cluster);
       checkContent(cluster);
+    }
+  }
+
+  @Test
+  void opensDirectoriesWithTheFeaturesOfFormat4() throws IOException {
+    extractArchive(getFeatureFixturePath(4));
+    try (TestCluster cluster =
+        installDirectories(TestCluster.start(LocalClusterOptions::enableTls))) {
+      assertThat(adoptDirectories(cluster).requireOutput()).doesNotContain("quarantine");
+      startServers(cluster);
+      FeatureFixture.checkContent(cluster, directory.resolve(FeatureFixture.KILL_BOUNDS_NAME));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureFixture.SHARD_COUNT, FeatureFixture.SHARD_COUNT + 1})
+  void restoresBackupWithTheFeaturesOfFormat4(int shardCount) throws IOException {
+    extractArchive(getFeatureFixturePath(4));
+    BackupFile backup = BackupFile.verify(directory.resolve(FormatFixture.BACKUP_NAME));
+    try (TestCluster cluster =
+        TestCluster.start(
+            options -> options.enableTls().setShardCount(shardCount).setBackup(backup))) {
+      FeatureFixture.checkContent(cluster, directory.resolve(FeatureFixture.BACKUP_BOUNDS_NAME));
     }
   }
 

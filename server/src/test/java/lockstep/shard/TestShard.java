@@ -150,6 +150,9 @@ final class TestShard implements LeaderContext {
     if (leader.getEntryBytes() > 0) {
       byte[] entry = leader.takeEntry();
       logBytes += entry.length;
+      if (LogFixture.IS_RECORDING) {
+        LogFixture.recordEntry(index, fixture.shardCount, follower, entry);
+      }
       follower.applyEntry(++lastIndex, entry);
       topicFiles.storeBlocks();
     }

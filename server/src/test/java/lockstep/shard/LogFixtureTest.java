@@ -1,0 +1,81 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.TopicSettings;
+import lockstep.shard.link.LinkCommand;
+import lockstep.shard.state.Command;
+import lockstep.shard.topic.TopicCommand;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+
+/**
+ * Replays entries of format 4. A run is a directory {@code NUMBER-SHARD-SHARD_COUNT} with an entry,
+ * the snapshots before and after it, and the blocks that it seals. A failure means that a released
+ * rule or layout has changed.
+ */
+@DisabledIfSystemProperty(named = "regenerateFixture", matches = "true")
+class LogFixtureTest {
+  private static final ObjectName NAME = ObjectName.of("name");
+
+  /** The released bytes of the commands that no recorded entry has. */
+  private static final Map<String, Command> OTHER_COMMANDS =
+      Map.of(
+          "10e807", new Command.TrimWatchHistory(1000),
+          "e8", new Command.CountQuotaUsage(),
+          "d200046e616d6502b817a01f",
+              new Command.ChangeTopic(
+                  new TopicCommand.CreateDescriptor(NAME, new TopicSettings(2, 3000, 4000))),
+          "d203046e616d65", new Command.ChangeTopic(new TopicCommand.Delete(NAME)),
+          "d208046e616d658827", new Command.ChangeTopic(new TopicCommand.Trim(NAME, 5000)));
+
+  @Test
+  void everyCommandReachesTheBytesOfTheRelease() throws IOException {
+    Set<String> features = new HashSet<>();
+    try (FileSystem archive = FileSystems.newFileSystem(LogFixture.getPath(4));
+        Stream<Path> runs = Files.list(archive.getPath("/"))) {
+      for (Path run : runs.toList()) {
+        String[] numbers = run.getFileName().toString().split("-", -1);
+        byte[] entry = Files.readAllBytes(run.resolve("log"));
+        LogFixture.Outcome outcome =
+            LogFixture.replayEntry(
+                Integer.parseInt(numbers[1]),
+                Integer.parseInt(numbers[2]),
+                Files.readAllBytes(run.resolve("first")),
+                entry);
+        assertThat(run.resolve("last")).hasBinaryContent(outcome.snapshot());
+        assertThat(run.resolve("blocks")).hasBinaryContent(outcome.blocks());
+        features.addAll(LogFixture.listEntryFeatures(entry));
+      }
+    }
+    OTHER_COMMANDS.forEach(
+        (hex, command) -> {
+          byte[] entry = HexFormat.of().parseHex(hex);
+          assertThat(Command.CODEC.decode(entry)).isEqualTo(command);
+          features.addAll(LogFixture.listEntryFeatures(entry));
+        });
+    assertThat(
+            Stream.of(Command.class, LinkCommand.class, TopicCommand.class)
+                .flatMap(LogFixtureTest::listRecordNames))
+        .filteredOn(name -> !features.contains(name))
+        .as("commands that no fixture contains")
+        .isEmpty();
+  }
+
+  private static Stream<String> listRecordNames(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(LogFixtureTest::listRecordNames)
+        : Stream.of(type.getName());
+  }
+}
