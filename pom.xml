@@ -32,6 +32,11 @@
     <simulation.tests>**/*SimulationTest.*</simulation.tests>
     <process.tests>**/*ProcessTest.*</process.tests>
     <clojure.version>1.12.7</clojure.version>
+    <!-- The supported range of a client, which docs/installation.md states. -->
+    <oldest-clojure.version>1.11.0</oldest-clojure.version>
+    <newest-clojure.version>1.12.8</newest-clojure.version>
+    <oldest-core-async.version>1.7.701</oldest-core-async.version>
+    <newest-core-async.version>1.9.865</newest-core-async.version>
     <asm.version>9.11.1</asm.version>
     <netty.version>4.2.21.Final</netty.version>
     <prometheus.version>1.10.0</prometheus.version>

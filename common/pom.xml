@@ -76,7 +76,7 @@
                 <artifactItem>
                   <groupId>org.clojure</groupId>
                   <artifactId>clojure</artifactId>
-                  <version>1.11.4</version>
+                  <version>${oldest-clojure.version}</version>
                   <destFileName>clojure-1.11.jar</destFileName>
                 </artifactItem>
               </artifactItems>

@@ -85,6 +85,46 @@
           </annotationProcessorPaths>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- For SupportedVersionsTest. -->
+            <id>copy-supported-versions</id>
+            <phase>process-test-classes</phase>
+            <goals><goal>copy</goal></goals>
+            <configuration>
+              <overWriteReleases>true</overWriteReleases>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.clojure</groupId>
+                  <artifactId>clojure</artifactId>
+                  <version>${oldest-clojure.version}</version>
+                  <destFileName>oldest-clojure.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.clojure</groupId>
+                  <artifactId>core.async</artifactId>
+                  <version>${oldest-core-async.version}</version>
+                  <destFileName>oldest-core.async.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.clojure</groupId>
+                  <artifactId>clojure</artifactId>
+                  <version>${newest-clojure.version}</version>
+                  <destFileName>newest-clojure.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.clojure</groupId>
+                  <artifactId>core.async</artifactId>
+                  <version>${newest-core-async.version}</version>
+                  <destFileName>newest-core.async.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

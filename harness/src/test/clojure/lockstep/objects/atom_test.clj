@@ -137,7 +137,8 @@
     (is (= 1 @(ls/reset-async! a 1)))
     (is (instance? ArithmeticException (ex-cause (catch-exception @(ls/swap-async! a / 0)))))
     (testing "a callback can block on another operation"
-      (is (= 3 @(.thenApply (ls/swap-async! a inc) (fn [_] (swap! a inc))))))))
+      (is (= 3 @(.thenApply (ls/swap-async! a inc)
+                            (reify java.util.function.Function (apply [_ _] (swap! a inc)))))))))
 
 (deftest concurrent-swaps-apply-once
   (let [a (create-atom 0)

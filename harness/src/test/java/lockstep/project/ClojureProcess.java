@@ -22,7 +22,13 @@ public final class ClojureProcess {
 
   static String runMain(List<String> jvmOptions, String classPath, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(JavaExecutable.PATH, "-XX:TieredStopAtLevel=1"));
+    return runMain(JavaExecutable.PATH, jvmOptions, classPath, arguments);
+  }
+
+  static String runMain(
+      String javaExecutable, List<String> jvmOptions, String classPath, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(javaExecutable, "-XX:TieredStopAtLevel=1"));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, "clojure.main"));
     command.addAll(List.of(arguments));
