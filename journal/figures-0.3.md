@@ -54,3 +54,26 @@ and put on random channels with sliding buffers of 1,000. Each column took 4 s, 
 The figures of commit 1a4e333 and those on separate machines predate the rule that a coordinator owns a key of its transaction. In single runs of
 `simulate contention` at 30,000 a second, that rule raised the p99 of dispatch from 37 to 39 ms with commits of 5 ms, and
 **from 98 to 643 ms** with commits of 15 ms. The p99 of transfers among skewed keys rose **from 41 ms to between 2 and 3 s**.
+
+## Costs of the fixes
+
+These held for 0.3.0 against 0.2.0. Release 0.4.0 has changed busy keys, restarts, transducers and `alts!` again.
+
+- A coordinator now owns a key of its transaction, which makes transactions on many busy keys much slower.
+- Transactions that put on one channel conflict as on one ref. The peak rate of transactions that put is [3 to 7 times lower](#transactions-that-put-and-busy-keys).
+- A transaction that puts on several channels returns once the unbuffered ones have had a taker. A timeout before that has an unknown outcome.
+- A transaction is submitted again if it puts behind its thread's pending puts in a helper or a branch, or if its `held?` of a keyword or a copy is false.
+- Polls and puts wait for the rest of a transducer's step of over 4 MiB.
+- `/readyz` reports an unreachable address 8 failure timeouts later, and fails on a new node while a shard lacks a member.
+- With 7 servers on 4 busy cores, dispatch at 150 tasks a second has a median of 48 to 61 ms instead of 14 to 15, and recovers 1 to 5 s later from a lost majority.
+- If a peer refuses connections without having announced its exit, a restart of over 3.75 s can wait for that peer, or for `force`.
+- While a server is down, a restarted one rejoins after 4 s, but at least 8 and at most 16 failure timeouts. A machine that reboots meanwhile waits for it, or for `force`.
+- A consumer with `:max-attempts` or `:dead-letter` commits the start of each run, so it needs more `:concurrency` for the same rate.
+- `close!` waits one round trip for another client whose transducer can hold inputs, or 5 s if that client is silent.
+- `min-wal-size` defaults to at most half of the heap, so a heap below 1 GiB takes more snapshots. So does a WAL of very small entries.
+- A server that is short of disk deletes its quarantine before the rebuild ends, if every shard has a majority elsewhere. One whose replicas do not fit stays behind.
+- A transducer's outputs that wait for room when their session expires can overfill the buffer.
+- Large shards load one at a time, and a shard that fits on no further node stays on fewer replicas.
+- Loaded code can take one more code pool of heap while a call waits for its bundles.
+- During a fault, the timeout clause of an `alts!`, and operations on its local channels, can be up to 2 s late.
+- The first comparison with a stored comparator takes a client about 0.9 s, and a server starts 0.6 s later.
