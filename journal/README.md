@@ -23,7 +23,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
 | Limits | [A full disk or heap](resource-exhaustion.md), [the memory budget](memory-budget.md), [overload](overload.md), [permissions and quotas](permissions.md) |
 | Monitoring | [The status page](status-page.md), [finding and repairing](finding-and-repairing.md) |
-| Tests and benchmarks | [The simulator](simulator.md), [an operator's commands in it](simulated-operator-commands.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [tests of costs and races](cost-and-race-tests.md), [a check of replication and failure handling](replication-check.md), [the baseline](baseline.md), [build time](build-time.md) |
+| Tests and benchmarks | [The simulator](simulator.md), [its speed](simulator-speed.md), [an operator's commands in it](simulated-operator-commands.md), [slow networks, phases and thread times](benchmark-time-accounting.md), [tests of costs and races](cost-and-race-tests.md), [a check of replication and failure handling](replication-check.md), [the baseline](baseline.md), [build time](build-time.md) |
 
 ## Measurements and reviews
 

@@ -136,3 +136,12 @@ So the timeout now grows with the hosts that are disconnected together, and rest
 
 One of 33,000 seeds fails, and is not diagnosed: in 69475, three operations wait on a live shard. On 9823971 a client withdrew
 demand forever after its channel was deleted and created again. The loop is gone (18f0a3f), but why its count drifted is not known.
+
+## Sweep of 9945243
+
+One of about 8,300 seeds failed. In 30150, with a failure timeout of 3 s, a shard had no leader for 70 s after a planned reboot while the third server was down.
+The only replica that could be elected stepped down twice, and drew waits of 42 and 41 s. `ElectionTimer` doubled its backoff with each term, but reset it only when a follower lost its leader,
+so a few hand-overs took it to the maximum for good. With default timeouts that is a wait of 2 to 4 s, also after the target of a hand-over fails.
+
+The backoff is now reset when the term has a leader. A first version reset it to half a failure timeout, and `RaftReplicaTest` then showed a deposed leader that stood again
+before its successor's first heartbeat. It is reset to one failure timeout, which is what one clean election left before.
