@@ -12,7 +12,7 @@ Release 0.3.0 runs on the same machines.
 
 ## Answers
 
-1. **No.** All six faults of commit dd74491 made tasks late: 206 to 119,349 of them, the latest after 1.3 to 3.3 s. The hosts withheld much CPU time, so the result on dedicated machines is unknown.
+1. **Not at first; [mostly, after a fix](#second-question-where-does-the-time-after-the-election-go).** All six faults of commit dd74491 made tasks late: 206 to 119,349 of them, the latest after 1.3 to 3.3 s. The hosts withheld much CPU time, so the result on dedicated machines is unknown.
 2. **None was lost** in the one power loss of all servers that was tried. The audits of all five runs were clean.
 
 ## Method
@@ -83,6 +83,51 @@ no redelivery and no unanswered task. No server logged an error in any run.
 
 In run 1 every shard had a leader 0.45 s after the cut, yet the latest task took 2 s. One machine does not show this: its latest task takes 0.8 s, and with a proxy for the round trip it only runs out of cores.
 The simulator gives 0.55 s. So only separate machines can tell which step of a task waits, and whether 0.3.0 waits less. Five servers and six load machines answer that, with the time of every step of every task.
+
+### The trace
+
+Commit 99452437 ran for 105 s, and each server in turn was cut off for 6 s. The workers' attempt logs were summed per 100 ms of each step's end. Steal was 2 to 9% on the servers, and 2 to 20% on the load machines.
+
+| Cut | The last election after the first detection, ms | Most connections of a survivor | Late tasks | Latest task, ms |
+|---|---|---|---|---|
+| 1 | 89 | 292 | 10 | 1,098 |
+| 2 | 361 | 457 | 4,784 | 1,442 |
+| 3 | 373 | 441 | 2,899 | 1,540 |
+| 4 | 465 | 459 | 6,962 | 1,573 |
+| 5 | 644 | 458 | 8,015 | 1,925 |
+
+In the four bad failovers nearly all 400 clients connected to every survivor. Meanwhile reads took 300 to 400 ms even on shards that had a leader, elections on different shards ended at the same instant, and the job resumed about 250 ms
+after the last of them. A client that had no leader for 155 ms connected to the replicas of that shard, in case its gateway was the cause. The comment in the code said that an election does not last so long. But nodes detect a failure up to 170 ms
+apart, and then up to 800 TLS handshakes ran in cold code, on the servers and clients that had to finish the failover. The 160 clients that had used the lost server also replaced their standby at once.
+Runs on one machine missed this, because they have no TLS.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| **Search after 635 ms, or after 155 ms if the gateway reports the shard as unreachable** | Kept. Servers relay around a cut link, so the search is a last resort |
+| **Replace a standby after 1 to 4 s** | Kept. A second failure in that time costs one handshake more. The two changes were not measured apart |
+| Repeat a refused pre-vote sooner | Not built. This was the wrong guess above: a log of every vote shows that a refused pre-vote is answered again as soon as the voter detects the failure |
+| Load all classes at the start | Not built. A survivor loads only 20 to 41 classes in the second of a failover |
+
+### Results
+
+These runs had a second set of machines, in this order, with `--duration-s 70`; the first with 105. Both faults hit the channel's leader, as in the method above. Every audit was clean.
+
+| Commit | Cut off: late tasks; latest, ms | Power loss: late tasks; latest, ms | Late in the whole run | Steal, %: servers | Load machines |
+|---|---|---|---|---|---|
+| The fix, with a log of votes; five cuts, one of each server | 0; 700, 516, 618, 520, 561 | | 0 | 3 to 11 | 3 to 15 |
+| 2156d28f, the fix | 1,198; 1,769 | 0; 868 | 1,299 | 4 to 33 | 5 to 47 |
+| 99452437, before it | 0; 758 | 74; 1,253 | 74 | 3 to 18 | 9 to 45 |
+| 2156d28f | 0; 643 | 0; 680 | 0 | 1 to 19 | 8 to 17 |
+| 0.3.0 | 0; 922 | 0; 831 | 0 | 2 to 7 | 1 to 11 |
+| 2156d28f | 0; 885 | 0; 565 | 0 | 2 to 18 | 3 to 14 |
+
+- In the 16 s from the one bad cut, a server had 46% steal and a load machine 67%. Its elections took 125 ms, no client searched, and 23 tasks were late before the cut.
+- **The control does not show the gain.** On these machines the elections of 99452437 were quick enough that no client searched: no server had over 314 connections. The evidence for the fix is the trace, and that in 11 faults
+  with the fix no server had over 371 connections, against about 450 in a search. The first set of machines was gone by then.
+- 0.3.0 has no late task either on machines with so little steal. On the first set, with 59% steal on one load machine, it fell behind at the first cut and stayed 4 to 19 s behind.
+- What remains is the host: a machine that loses half of its CPU time is a second fault, and a load machine's own tasks are late whatever the servers do.
 
 ## Earlier measurements
 
