@@ -145,3 +145,9 @@ so a few hand-overs took it to the maximum for good. With default timeouts that 
 
 The backoff is now reset when the term has a leader. A first version reset it to half a failure timeout, and `RaftReplicaTest` then showed a deposed leader that stood again
 before its successor's first heartbeat. It is reset to one failure timeout, which is what one clean election left before.
+
+## Sweep of 02c9c12
+
+In seed 41181 a server halted on an invariant: a snapshot listed a block of a topic that its files lacked. Each read of `SegmentFiles` first writes the queued blocks, and a backup's read had met a disk
+that was full for 6 ms. The backup passed the error to its client, so the server ran on without the block. Nothing was lost, since the log still had it, but the halt came later and named no cause.
+The failure is now kept, so the background writer fails too and the server halts with the disk's error. A retry was rejected, because the failure can also be that of a sync. `SegmentFilesTest` covers it.

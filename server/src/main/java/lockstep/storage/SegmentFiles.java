@@ -53,6 +53,9 @@ public final class SegmentFiles {
   /** The manifest that files were last deleted by; null before the first use. */
   private @Nullable SegmentManifest deletionManifest;
 
+  /** Why a queued block was not written. The caller may have been a reader that does not halt. */
+  private @Nullable IOException writeFailure;
+
   private long unsyncedBytes;
   private boolean hasUnsyncedName;
 
@@ -95,8 +98,13 @@ public final class SegmentFiles {
     return pinCount.get() > 0;
   }
 
+  /** Once this has failed to write a block, it and every other blocking method always throw. */
   public void writeQueuedBlocks() throws IOException {
     synchronized (owner) {
+      if (writeFailure != null) {
+        throw new IOException(
+            "cannot write a block of a topic: " + writeFailure.getMessage(), writeFailure);
+      }
       if (deletionManifest == null) {
         deletionManifest = manifestReader.readManifest();
         for (SegmentManifest.Extent extent : deletionManifest.extents()) {
@@ -107,7 +115,12 @@ public final class SegmentFiles {
       TopicBlock block;
       while ((block = queuedBlocks.poll()) != null) {
         if (isNext(block.segmentId(), block.position())) {
-          appendBlock(block.encode());
+          try {
+            appendBlock(block.encode());
+          } catch (IOException failure) {
+            writeFailure = failure;
+            throw failure;
+          }
         }
         queuedBytes.addAndGet(-block.byteCount());
       }
