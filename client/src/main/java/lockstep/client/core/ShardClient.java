@@ -88,6 +88,10 @@ final class ShardClient implements ClientSession.Transport {
   private boolean isRetrying;
   private boolean isRetryScheduled;
   private long failedRetryCount;
+
+  /** The retries that were scheduled during the search for another server. */
+  private long searchRetryCount;
+
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(320));
 
   ShardClient(
@@ -147,6 +151,11 @@ final class ShardClient implements ClientSession.Transport {
             >= (getUnreachableShards().contains(index)
                 ? OUTAGE_SEARCH_RETRY_COUNT
                 : SEARCH_RETRY_COUNT);
+  }
+
+  /** Returns whether the search has lasted for one whole retry delay, which is at least 160 ms. */
+  private boolean hasSearchFailed() {
+    return searchRetryCount > 1;
   }
 
   @Override
@@ -241,6 +250,9 @@ final class ShardClient implements ClientSession.Transport {
     }
     isRetryScheduled = true;
     commands.scheduler.loop.schedule(retryBackoff.getDelayNanos(), this::retry);
+    if (isSearching()) {
+      searchRetryCount++;
+    }
     if (isSearching() || pool.isDirect()) {
       pool.connectToNeededServers();
     }
@@ -266,6 +278,7 @@ final class ShardClient implements ClientSession.Transport {
 
   private void resetRetries() {
     failedRetryCount = 0;
+    searchRetryCount = 0;
     retryBackoff.reset();
   }
 
@@ -301,15 +314,15 @@ final class ShardClient implements ClientSession.Transport {
    * has failed. If it reaches no shard at all, waiting delays no other work.
    */
   private boolean isUnreachable() {
-    return connection == null && retryBackoff.isAtMaximum() && hasOutage() && !isReachable();
+    return connection == null && hasSearchFailed() && hasOutage() && !isReachable();
   }
 
   /** Like {@link #isUnreachable}, but also if this client reaches no shard, or no server. */
   boolean isKnownUnreachable() {
-    ServerConnection gateway = pool.getGateway();
     return connection == null
-        && retryBackoff.isAtMaximum()
-        && (gateway == null || gateway.getStatus().unreachableShards().contains(index))
+        && (pool.getGateway() == null
+            ? retryBackoff.isAtMaximum()
+            : hasSearchFailed() && getUnreachableShards().contains(index))
         && !isReachable();
   }
 

@@ -19,6 +19,8 @@ import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
 import lockstep.protocol.ShardRoute;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deadlines and fail-fast operations on shard 0 of two. */
 class RefusalTest {
@@ -59,13 +61,18 @@ class RefusalTest {
 
   private void reportUnreachable(Integer... shards) {
     cluster.advanceMillis(1000);
+    sendStatus(shards);
+  }
+
+  private void sendStatus(Integer... unreachableShards) {
     cluster.servers.stream()
         .filter(Server::isConnected)
         .toList()
         .forEach(
             server ->
                 server.send(
-                    new ServerMessage.GatewayStatus(true, NODE_IDS, true, List.of(shards))));
+                    new ServerMessage.GatewayStatus(
+                        true, NODE_IDS, true, List.of(unreachableShards))));
   }
 
   @Test
@@ -110,6 +117,25 @@ class RefusalTest {
         .hasExactlyElementsOfTypes(
             Operation.Transact.class, Operation.Transact.class, Operation.Put.class);
     assertThat(read().events).isEmpty();
+  }
+
+  /** Only the gateway may have lost the leader, whenever its report arrives. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 310, 400, 630})
+  void searchesTheReplicasBeforeARefusal(int reportDelayMillis) {
+    cluster.advanceMillis(5000);
+    loseLeader();
+    RecordingHandler handler = read();
+    cluster.advanceMillis(reportDelayMillis);
+    sendStatus(0);
+    while (!cluster.servers.stream().allMatch(Server::isConnected) && handler.events.isEmpty()) {
+      cluster.advanceMillis(1);
+    }
+
+    cluster.advanceMillis(150);
+    assertThat(handler.events).isEmpty();
+    cluster.advanceMillis(500);
+    assertThat(handler.events).containsExactly(SHARD_UNREACHABLE);
   }
 
   @Test
