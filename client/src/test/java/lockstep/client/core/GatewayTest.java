@@ -59,9 +59,11 @@ class GatewayTest {
     assertReceivesRead(standby);
   }
 
+  /** A node that stays down must not postpone the standby again. */
   @Test
   void connectsTheNextStandbyAfterTheFailover() {
     gateway.disconnect();
+    standby.send(new GatewayStatus(true, List.of(getNodeId(standby), getNodeId(other)), false));
     cluster.advanceMillis(700);
     assertThat(other.isConnected()).isFalse();
     cluster.advanceMillis(3300);

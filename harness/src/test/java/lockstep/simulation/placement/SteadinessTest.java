@@ -79,6 +79,14 @@ class SteadinessTest {
     assertThat(load.countLeaders(busyServer)).isZero();
   }
 
+  /** Fast syncs between the slow ones must not reset the detector. Most seeds need under 2 s. */
+  @Test
+  void evacuatesAServerWithAnErraticDisk() {
+    busyServer.getDisk().setExtraDelay(100 * MILLISECOND);
+    scheduler.runFor(3 * SECOND);
+    assertThat(load.countLeaders(busyServer)).isZero();
+  }
+
   @Test
   void movesNoLeaderIfAllDisksAreSlow() {
     long termCount = load.countTerms();
