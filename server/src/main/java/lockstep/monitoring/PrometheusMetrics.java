@@ -104,15 +104,14 @@ final class PrometheusMetrics {
         "The version that the cluster speaks and writes.",
         view.descriptor().version());
     metrics.add(
-        GaugeSnapshot.builder()
-            .name(PREFIX + "server_version")
-            .help("The newest version that this server's release supports.")
+        createGaugeBuilder(
+                "server_version", "The newest version that this server's release supports.")
             .dataPoint(createPoint("release", release.name(), release.versions().newest()))
             .build());
     GaugeSnapshot.Builder clients =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "client_connections_by_version")
-            .help("Client connections, by the newest version that the client supports.");
+        createGaugeBuilder(
+            "client_connections_by_version",
+            "Client connections, by the newest version that the client supports.");
     release
         .clientCounts()
         .forEach(
@@ -121,6 +120,10 @@ final class PrometheusMetrics {
                     createPoint(
                         "version", Integer.toString(count.version()), count.connectionCount())));
     metrics.add(clients.build());
+  }
+
+  private static GaugeSnapshot.Builder createGaugeBuilder(String name, String help) {
+    return GaugeSnapshot.builder().name(PREFIX + name).help(help);
   }
 
   private static GaugeDataPointSnapshot createPoint(String label, String labelValue, long value) {
@@ -246,35 +249,28 @@ final class PrometheusMetrics {
       String subject,
       ToDoubleFunction<TopicSummary.Subscription> value) {
     GaugeSnapshot.Builder gauge =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "subscription_" + name)
-            .help(subject + " on the partitions led here.");
+        createGaugeBuilder("subscription_" + name, subject + " on the partitions led here.");
     for (TopicSummary topic : topics.ledTopics()) {
       for (TopicSummary.Subscription subscription : topic.subscriptions()) {
         gauge.dataPoint(
-            GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                .labels(Labels.of("topic", topic.name(), "subscription", subscription.name()))
-                .value(value.applyAsDouble(subscription))
-                .build());
+            createPoint(
+                Labels.of("topic", topic.name(), "subscription", subscription.name()),
+                value.applyAsDouble(subscription)));
       }
     }
     metrics.add(gauge.build());
   }
 
   private void addMonitoredChannels(List<MonitoredChannel> channels) {
-    String prefix = PREFIX + "monitored_channel_";
+    String prefix = "monitored_channel_";
     GaugeSnapshot.Builder values =
-        GaugeSnapshot.builder()
-            .name(prefix + "values")
-            .help("Unacknowledged values on the shards led here.");
+        createGaugeBuilder(prefix + "values", "Unacknowledged values on the shards led here.");
     GaugeSnapshot.Builder ages =
-        GaugeSnapshot.builder()
-            .name(prefix + "oldest_age_seconds")
-            .help("Time since the oldest such value on the shards led here joined its queue.");
+        createGaugeBuilder(
+            prefix + "oldest_age_seconds",
+            "Time since the oldest such value on the shards led here joined its queue.");
     GaugeSnapshot.Builder takers =
-        GaugeSnapshot.builder()
-            .name(prefix + "takers")
-            .help("Clients that wait on a take or hold a value.");
+        createGaugeBuilder(prefix + "takers", "Clients that wait on a take or hold a value.");
     for (MonitoredChannel channel : channels) {
       Labels labels = Labels.of("channel", channel.name(), "kind", channel.kind());
       values.dataPoint(
@@ -292,13 +288,10 @@ final class PrometheusMetrics {
 
   private void addQuotas(List<QuotaUsage> quotas) {
     GaugeSnapshot.Builder usages =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "quota_used_bytes")
-            .help("What the shards led here store under the prefix of a quota.");
+        createGaugeBuilder(
+            "quota_used_bytes", "What the shards led here store under the prefix of a quota.");
     GaugeSnapshot.Builder limits =
-        GaugeSnapshot.builder()
-            .name(PREFIX + "quota_limit_bytes")
-            .help("The quota of a prefix, for the whole cluster.");
+        createGaugeBuilder("quota_limit_bytes", "The quota of a prefix, for the whole cluster.");
     for (QuotaUsage quota : quotas) {
       usages.dataPoint(createPoint("prefix", quota.prefix(), quota.usedBytes()));
       limits.dataPoint(createPoint("prefix", quota.prefix(), quota.maxBytes()));
@@ -359,16 +352,14 @@ final class PrometheusMetrics {
 
   private void addGauge(String name, String help, long value) {
     metrics.add(
-        GaugeSnapshot.builder()
-            .name(PREFIX + name)
-            .help(help)
+        createGaugeBuilder(name, help)
             .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
             .build());
   }
 
   private <E extends Enum<E>> void addGauges(
       String name, String help, String label, E[] constants, ToLongFunction<E> value) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    GaugeSnapshot.Builder gauge = createGaugeBuilder(name, help);
     for (E constant : constants) {
       gauge.dataPoint(
           createPoint(

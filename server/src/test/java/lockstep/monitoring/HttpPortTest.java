@@ -81,15 +81,18 @@ class HttpPortTest {
     return fetch(address, path);
   }
 
+  private static TestCluster startMonitoringServer(String monitoredChannels) throws IOException {
+    return TestCluster.start(
+        options ->
+            options
+                .setNodeCount(1)
+                .enableHttp()
+                .setProperty("monitored-channels", monitoredChannels));
+  }
+
   @Test
   void exportsMetricsWithoutObjectNames() throws Exception {
-    try (TestCluster cluster =
-            TestCluster.start(
-                options ->
-                    options
-                        .setNodeCount(1)
-                        .enableHttp()
-                        .setProperty("monitored-channels", "listed"));
+    try (TestCluster cluster = startMonitoringServer("listed");
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       new AccessAdmin(cluster.getAdmin()).changePolicy(policy -> policy.withQuota("", 1L << 30));
       client.getChannels().openChannel("listed", null);
@@ -158,13 +161,7 @@ class HttpPortTest {
   @Test
   void reportsTheListedChannelsAndSubscriptions() throws Exception {
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 10);
-    try (TestCluster cluster =
-            TestCluster.start(
-                options ->
-                    options
-                        .setNodeCount(1)
-                        .enableHttp()
-                        .setProperty("monitored-channels", " tasks/* ,events/billing, absent,"));
+    try (TestCluster cluster = startMonitoringServer(" tasks/* ,events/billing, absent,");
         LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
       RemoteChannel<Long> tasks = client.getChannels().openChannel("tasks/\"a\"\n", buffer);
       List.of(1L, 2L, 3L).forEach(tasks::put);

@@ -49,14 +49,14 @@ class RedirectTest {
   private void refuseRequest(ClientMessage.Request request) {
     assertThat(request.failsFast()).isTrue();
     neededShard = 1 - request.shard();
+    sendReply(request, new Result.ShardUnreachable(neededShard));
+    assertThat(handler.events).isEmpty();
+  }
+
+  private void sendReply(ClientMessage.Request request, Result result) {
     leader.send(
         new ServerMessage.Reply(
-            request.shard(),
-            request.sessionId(),
-            request.sequence(),
-            CommitReceipt.NONE,
-            new Result.ShardUnreachable(neededShard)));
-    assertThat(handler.events).isEmpty();
+            request.shard(), request.sessionId(), request.sequence(), CommitReceipt.NONE, result));
   }
 
   private void answerProbe() {
@@ -93,13 +93,7 @@ class RedirectTest {
     ClientMessage.Request request = acceptRequest();
     neededShard = 1 - request.shard();
     RecordedValues values = new RecordedValues(1, 2, List.of(3L));
-    leader.send(
-        new ServerMessage.Reply(
-            request.shard(),
-            request.sessionId(),
-            request.sequence(),
-            CommitReceipt.NONE,
-            new Result.ShardUnreachable(neededShard).attachValues(values)));
+    sendReply(request, new Result.ShardUnreachable(neededShard).attachValues(values));
     answerProbe();
     assertThat(((Operation.Transact) acceptRequest().operation()).recordedValues())
         .isEqualTo(values);

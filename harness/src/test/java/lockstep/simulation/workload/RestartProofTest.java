@@ -494,8 +494,8 @@ class RestartProofTest {
     assertWaitsForHolder("did not know its host id");
   }
 
-  @Test
-  void secondCopyOfAStopTokenIsRefusedByItsOnlyHolder() {
+  /** Returns an image with a stop token whose only holder, the observer, has since confirmed it. */
+  private SimulatedDisk.Image copyAndUseStopToken() {
     stopHolder();
     restarted.startCleanOutage();
     SimulatedDisk.Image image = restarted.getDisk().captureImage();
@@ -503,6 +503,12 @@ class RestartProofTest {
     restarted.endOutage();
     holder.endOutage();
     nodes.scheduler.runFor(10 * SECOND);
+    return image;
+  }
+
+  @Test
+  void secondCopyOfAStopTokenIsRefusedByItsOnlyHolder() {
+    SimulatedDisk.Image image = copyAndUseStopToken();
     // The observer forgets the positions of that run, and is verified without meeting it again.
     Runnable reconnectRestarted = nodes.separate(restarted.getHost(), List.of(holder, observer));
     observer.startOutage(false);
@@ -549,13 +555,7 @@ class RestartProofTest {
   /** Only the host id tells the copies apart, once other boots have displaced the first one's. */
   @Test
   void secondCopyOfAStopTokenIsRefusedByAHolderThatHasForgottenTheFirstBoot() {
-    stopHolder();
-    restarted.startCleanOutage();
-    SimulatedDisk.Image image = restarted.getDisk().captureImage();
-    restarted.rebootMachine();
-    restarted.endOutage();
-    holder.endOutage();
-    nodes.scheduler.runFor(10 * SECOND);
+    SimulatedDisk.Image image = copyAndUseStopToken();
     Runnable reconnect = nodes.separate(observer.getHost(), List.of(holder, restarted));
     nodes.writeIncrements(0, 20);
     holder.startOutage(true);
