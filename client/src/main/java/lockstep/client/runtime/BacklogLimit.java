@@ -22,8 +22,9 @@ final class BacklogLimit {
   private static final int GROWTH_DIVISOR = 8;
 
   /**
-   * A surplus counts if so many of the last periods had one. Otherwise results arrive in bursts,
-   * between which processors are idle, and fewer threads would finish fewer tasks.
+   * A surplus of virtual threads counts if so many of the last periods had one. Otherwise results
+   * arrive in bursts, between which processors are idle, and fewer threads would finish fewer
+   * tasks. A surplus of platform threads always counts, because each makes all wake-ups slower.
    */
   private static final int MIN_SURPLUS_PERIOD_COUNT = 14;
 
@@ -91,11 +92,11 @@ final class BacklogLimit {
     boolean isStalled = taskCount == 0 && activeCount >= start.activeCount();
     int history = recordSurplus(surplusHistory, surplusCount > 0);
     surplusHistory = history;
-    boolean isLasting = isSurplusLasting(history);
+    boolean isCounted = !pool.hasVirtualThreads() || isSurplusLasting(history);
     int limit =
-        surplusCount > 0 && !isLasting && isBusy
+        surplusCount > 0 && !isCounted && isBusy
             ? threadLimit
-            : computeThreadLimit(threadLimit, activeCount, isLasting ? surplusCount : 0, isStalled);
+            : computeThreadLimit(threadLimit, activeCount, isCounted ? surplusCount : 0, isStalled);
     threadLimit = limit;
     pool.setMaxActiveCount(limit);
     if (isBusy || limit != UNLIMITED) {

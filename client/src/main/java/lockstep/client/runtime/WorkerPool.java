@@ -40,6 +40,8 @@ public final class WorkerPool implements Executor {
   /** The active workers that have not yet looked for a task. */
   private volatile int wakingCount;
 
+  private volatile boolean hasVirtualThreads;
+
   /**
    * Creates a pool without threads.
    *
@@ -98,6 +100,10 @@ public final class WorkerPool implements Executor {
     return activeCount;
   }
 
+  boolean hasVirtualThreads() {
+    return hasVirtualThreads;
+  }
+
   boolean hasQueuedTasks() {
     return !tasks.isEmpty();
   }
@@ -153,7 +159,10 @@ public final class WorkerPool implements Executor {
   /** After a failure the queued tasks wait for a running thread, or for the next attempt. */
   private void startThread() {
     try {
-      threadFactory.newThread(() -> new Worker().runTasks()).start();
+      Thread thread = threadFactory.newThread(() -> new Worker().runTasks());
+      // Java 17 has no Thread.isVirtual.
+      hasVirtualThreads = thread.getClass().getName().equals("java.lang.VirtualThread");
+      thread.start();
     } catch (RuntimeException | OutOfMemoryError e) {
       countWakingWorkers(-1);
       // The handler may exit, and the caller may hold a monitor that a shutdown hook needs.
