@@ -40,7 +40,7 @@ The scheduler's counts per thread and the servers' logs showed two causes.
 
 ## Results
 
-`docs/performance.md` has the last run of each fault. A slowed server went from 130 late tasks to none, and its latest task from 1,130 to 700 ms.
+In the last run of each fault, a slowed server went from 130 late tasks to none, and its latest task from 1,130 to 700 ms.
 
 **The rolling restart is not shown to be solved.** Its one run with the wait at SIGTERM had 6% steal, was 4 s behind before the first restart, and had a second backlog of 2 s that we did not trace.
 From the third restart on, no task took more than 570 ms. A step now takes 25 to 37 s instead of 15.

@@ -85,13 +85,13 @@ A failover takes branches that have never run, so C2's uncommon traps fire on ev
 The loops' CPU time was no higher without traps, within the noise. **The cost in peak throughput was not measured.** Two earlier
 runs with these options seemed to show no gain, because steal hid it.
 
-## Result of the first round
+## Result of the first series
 
 Two runs had 13,731 and 718,155 late tasks over three faults. The run without late tasks above was the
 best of many, and did not repeat. A run with the old pause goal and no huge pages had 606,316 late tasks; the next, with a young
 generation of 2 GiB and huge pages, had 504 (see `tail-latency.md`).
 
-## Second round
+## Second series of runs
 
 The same method, on one set of machines. One server was about 1.7 times as fast as three of the others, which lost up to 1.5 cores
 to steal. Each run was made once.
@@ -114,7 +114,7 @@ whatever saturates first decides.
 
 With all but the last, a freeze, a SIGKILL and another freeze made 1,037 tasks late, none of them at the SIGKILL.
 
-The stall of 1.6 to 3 s at the first hand-over to a returned server did not appear in any run of this round; the slowest hand-over
+The stall of 1.6 to 3 s at the first hand-over to a returned server did not appear in any of these runs; the slowest hand-over
 that was looked at took 213 ms. The warm-up now starts only when the server is current on all its shards, but the cause remains a guess.
 
 Capacity with one server down, in thousands of tasks a second, at an offer of 37,000. The variants took turns of 5 s in one run:
@@ -134,9 +134,9 @@ The differences are within the noise, and the backlog was empty in some of the s
 all of them, which is probably the limit. Compressing the frames to peers was rejected: zlib shrinks the log to a fifth, but mostly because
 the benchmark pads its values with the alphabet.
 
-## Result of the second round
+## Result of the second series
 
-docs/performance.md has the final runs, which used a second set of machines. Late tasks in every run there with the three faults:
+The final runs used a second set of machines. Late tasks in every run there with the three faults:
 
 | Commit | SIGKILL | Freeze | Power loss | Reconnection |
 |---|---|---|---|---|
@@ -144,7 +144,7 @@ docs/performance.md has the final runs, which used a second set of machines. Lat
 | a00752c | 1 | 0 | 0 | 4,420 |
 | a00752c | 0 | 0 | 4 | 194,783 |
 
-**Membership changes were not solved.** The first round's run had 1,157 late tasks, without a rebuild. This round's had 1,656,296, and one on the
+**Membership changes were not solved.** The first series' run had 1,157 late tasks, without a rebuild. That of the second had 1,656,296, and one on the
 first set of machines, where a server lost 3 cores to steal, had 576,225. The old and the new build never ran on the same machines, so a
 regression is not excluded. The reserve is a suspect: it leaves about 20 shards to each of three servers, and in a rolling restart it hands
 the channel back and forth between the two that restarted last.

@@ -31,7 +31,7 @@ The hub and pair patterns show the first two. The last two follow from the desig
 ## Decision
 
 Serializability needs only that an attempt holds all its keys when it executes; the timestamp order only prevented deadlock. So
-order became a scheduling choice of the leader, and wound-wait prevents deadlock. `docs/state-machine.md` has the rules.
+order became a scheduling choice of the leader, and wound-wait prevents deadlock.
 
 - A coordinator's keys are never locked, and there is no `Sequence` round.
 - A lock belongs to a coordinator, not to an attempt, so a batch costs one round trip.

@@ -3,7 +3,7 @@
 ## Problem
 
 Throughput should stay within 80% of linear from 5 servers to 30, and reach 300,000 tasks/s on at most 60. Neither is met.
-The hardware is that of docs/scaling.md. Every run was made once, several ran side by side, and none was alternated with its
+The hardware is that of [the scaling figures](figures-0.1-scaling.md). Every run was made once, several ran side by side, and none was alternated with its
 baseline, so differences below about 25% are within the noise.
 
 ## Runs

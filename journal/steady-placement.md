@@ -105,7 +105,7 @@ when threads wait for cores. The target of no late task at 30,000/s was not meas
 - **A budget at the receiver.** It gets two shards from each sender, so a large cluster can send one server more than a small one does.
 - **Bandwidth in the simulator.** The rate control has a unit test only, and has not met a slow network.
 
-## Second round: counts instead of wall time
+## Second design: counts instead of wall time
 
 Weights of wall time follow the host's speed. Five servers at 30,000 tasks/s on one machine made 16 moves before the first fault.
 

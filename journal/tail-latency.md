@@ -73,7 +73,7 @@ idle time, not work, counts toward the limit of 1 ms.
 
 It costs 1 to 2.5 more cores over the three servers while such a load lasts.
 
-## The last round
+## The last series of runs
 
 Runs now switched between variants every 2 s, so that one run compared several under the same host load. *Steal* is the time that
 the host withheld from all virtual CPUs during a run of about 70 s. Above 100 s no variant held 25 ms, and none differed reliably.

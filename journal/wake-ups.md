@@ -64,7 +64,7 @@ The 12,000/s rows had 400 clients and the old transaction protocol; the others 1
   folios. A 16 KiB write and `fdatasync` then cost 113–117 µs of CPU, against 95–97 µs. `O_DIRECT` cost
   84–96 µs, which did not justify a second I/O path.
 
-## Second round
+## Second series of runs
 
 The machine was a virtual AMD EPYC whose host had other load: the same commit gave a median of 12 ms on one occasion and 65 ms on
 another, at 30,000/s. A miss to memory took 190 to 225 ns, moving a cache line between cores 170 to 400 ns, and waking a thread
@@ -98,7 +98,7 @@ another, at 30,000/s. A miss to memory took 190 to 225 ns, moving a cache line b
 The cost per task is mostly cost per cycle: 7.2 server cores carried 20,000/s, and 7.7 carried 30,000/s. One loop per server
 needed 194 µs per task, and three needed 358 µs.
 
-`tail-latency.md` has the third round.
+`tail-latency.md` has the third series.
 
 ## Not yet tried
 

@@ -1,6 +1,6 @@
 # A failed leader's last message cancelled the election
 
-Known from docs/performance.md: losing a server made 349 to 33,516 tasks later than 1 s. The worst run was a kill, and its latest task took 2.2 s.
+Known from the measurements: losing a server made 349 to 33,516 tasks later than 1 s. The worst run was a kill, and its latest task took 2.2 s.
 
 ## Cause
 

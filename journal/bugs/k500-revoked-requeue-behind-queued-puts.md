@@ -2,7 +2,7 @@
 
 **Replaced.** [One queue per channel](../channel-queue.md) now orders the operations of all a client's threads.
 
-**Found by** a model, as a lead, and then reproduced on real processes.
+**Found by** a model, as a hypothesis, and then reproduced on real processes.
 
 **Symptom.** A thread had 7,500 pending puts on a full channel. Its transaction acknowledged and put a value that it had already passed to `nack!`.
 That threw `:lockstep/unavailable` at its timeout, instead of `:lockstep/delivery-revoked` at once.

@@ -36,7 +36,7 @@ public final class NodeStorage implements Closeable {
     /** {@code buffer} is reused after the call. */
     void visitRecord(long position, byte[] buffer, int offset, int length);
 
-    /** The WAL turned out to be damaged: forget the records visited so far. None follows. */
+    /** The WAL is damaged: forget the records visited so far. None follows. */
     void discardRecords();
   }
 
