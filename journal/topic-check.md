@@ -45,7 +45,7 @@ The same setup, one run each.
 |---|---|
 | `status` named a lost block only after about 20 s, and until then `drop-lost-blocks` found nothing | Each attempt at a repair waits 8 failure timeouts, and may ask the same server again. Not changed |
 | The test of `drop-lost-blocks` passes if requests for a lost block keep deleted files, and its state is too small to need the urgent checkpoint | `ReplicaSegmentsTest` now fails without either rule |
-| With heaps of 256 MiB, a restarted server ran short of heap and a write failed, in one of two runs of `bench dispatch --backlog-mib` | Open. Their `max-state-size` is 51 MiB. The guess was a follower's unsynced and cached entries, which no heap limit bounds, but two restarts under puts alone peaked at 9 and 15 MiB. The cause is unknown |
+| With heaps of 256 MiB, a restarted server ran short of heap and a write failed, in one of two runs of `bench dispatch --backlog-mib` | [Since fixed](bugs/loading-follower-caches-its-log.md). Their `max-state-size` is 51 MiB. The guess was a follower's unsynced and cached entries, which no heap limit bounds, but two restarts under puts alone peaked at 9 and 15 MiB. The cause was unknown then |
 | After a `force` from a survivor that ever had a damaged topic file, the simulator checked no topic | Only completeness needs that exemption. Duplicates, order and foreign values are now checked, unless the `force` may have lost writes. None of 101 ordinary seeds reached that case. With a temporary fault that damages a topic file before a `force` in each run, 28 of 80 did, 9 of them with a reported gap, and all passed |
 
 Not tried: a real power loss, a lost shard beside live ones, and `drop-lost-blocks` during a backup.

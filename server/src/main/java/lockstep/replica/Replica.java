@@ -549,7 +549,11 @@ final class Replica {
 
   private void applyCommittedEntries() {
     ticksSinceApply = 0;
-    long appliedBytes = state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
+    // A smaller backlog stays cached until the load ends, which saves reading it from the WAL.
+    long appliedBytes =
+        !state.isLoaded() && unappliedBytes >= MIN_APPLY_BYTES
+            ? state.extendLoad(raft.getCommitIndex())
+            : state.applyThrough(raft.getCommitIndex(), APPLY_BATCH_BYTES);
     unappliedBytes =
         state.getAppliedIndex() == log.getLastIndex()
             ? 0

@@ -242,6 +242,32 @@ class RebuildCapacityTest {
   }
 
   @Test
+  void entriesThatArriveDuringALoadCauseNoShortage() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
+    SimulatedServer restarted = nodes.cluster.getServers().get(2);
+    long maxStateBytes = restarted.getOptions().limits().maxStateBytes();
+    nodes.scheduler.runFor(SECOND);
+    restarted.startOutage(/* isPowerLoss= */ false);
+    Runnable loadReplicas = restarted.holdBackgroundTasks();
+    restarted.endOutage();
+    nodes.scheduler.runFor(3 * SECOND);
+    ScriptedNodes.Client client = nodes.connectClient();
+    int writeCount = 100;
+    for (int index = 0; index < writeCount; index++) {
+      // A value of the previous size would be logged as a small delta.
+      nodes.awaitResult(client.increment(0, index % 2 * (int) (maxStateBytes / 25)));
+      nodes.scheduler.runFor(SECOND / 10);
+      assertThat(nodes.getStatus(restarted).health().stateHeapBytes())
+          .isLessThan(maxStateBytes / 4);
+    }
+    assertThat(nodes.getReplicaStatus(restarted, 0).statistics()).as("a loaded state").isNull();
+    assertThat(nodes.getReplicaStatus(restarted, 0).lastIndex()).isGreaterThan(writeCount);
+
+    loadReplicas.run();
+    nodes.cluster.compareReplicas(nodes.awaitHealthy());
+  }
+
+  @Test
   void replacementReportsTheReplicasThatItCannotRebuild() {
     ScriptedNodes nodes = new ScriptedNodes(3, 3, 4, Duration.ofHours(1), 48L << 20);
     SimulatedServer replaced = nodes.cluster.getServers().get(2);

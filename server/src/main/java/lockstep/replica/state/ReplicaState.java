@@ -38,6 +38,7 @@ public final class ReplicaState {
   private final ReplicaSegments segments;
 
   private @Nullable EntryApplier applier;
+  private @Nullable StateLoad runningLoad;
   private long appliedIndex;
   private volatile boolean mayLead = true;
   private long generation;
@@ -113,6 +114,24 @@ public final class ReplicaState {
     return bytes;
   }
 
+  /**
+   * Makes the running load, if any, read the entries up to {@code commitIndex} from the WAL, so
+   * that they can leave the cache. Returns the size of the entries that it has added.
+   */
+  public long extendLoad(long commitIndex) {
+    long lastIndex = Math.min(commitIndex, log.getSyncedIndex());
+    if (runningLoad == null
+        || lastIndex <= appliedIndex
+        || !runningLoad.tryAddEntries(log.getPositions(appliedIndex + 1, lastIndex + 1))) {
+      return 0;
+    }
+    long bytes = 0;
+    while (appliedIndex < lastIndex) {
+      bytes += log.getCachedEntry(++appliedIndex).getSizeBytes();
+    }
+    return bytes;
+  }
+
   public ReplicaSegments getSegments() {
     return segments;
   }
@@ -131,6 +150,7 @@ public final class ReplicaState {
   public void discard() {
     segments.dropUncommittedBlocks();
     applier = null;
+    runningLoad = null;
     generation++;
     requiredHeapBytes = 0;
   }
@@ -175,6 +195,7 @@ public final class ReplicaState {
     StateLoad load =
         new StateLoad(
             shard, snapshotIndex, positions, cachedEntries, segments, context.getServices());
+    runningLoad = load;
     runLoadStep(load, getSerialExecutor(), load::start);
   }
 
@@ -233,6 +254,7 @@ public final class ReplicaState {
         loadPeakHeapBytes = load.getPeakHeapBytes();
         applier = new EntryApplier(machine, machine.getStatistics(), backgroundExecutor);
         appliedIndex = load.getLastIndex();
+        runningLoad = null;
         machine.preloadBundles();
         onLoaded.run();
       }

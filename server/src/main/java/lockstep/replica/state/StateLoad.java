@@ -2,6 +2,7 @@ package lockstep.replica.state;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -46,6 +47,13 @@ final class StateLoad {
   private final ReplicaSegments segments;
   private final NodeServices services;
   private final LoadLimit limit;
+
+  /** The WAL positions of the entries from {@link #tryAddEntries}. Guarded by this object. */
+  private final LongArrayList addedPositions = new LongArrayList();
+
+  /** Whether the replay has applied its last entry. Guarded by this object. */
+  private boolean isReplayComplete;
+
   private @Nullable StateMachine machine;
   private LoadScheduler.@Nullable Slot slot;
   private long peakHeapBytes;
@@ -71,8 +79,40 @@ final class StateLoad {
     return requireNonNull(machine);
   }
 
-  long getLastIndex() {
-    return snapshotIndex + positions.length + cachedEntries.size();
+  synchronized long getLastIndex() {
+    return snapshotIndex + positions.length + cachedEntries.size() + addedPositions.size();
+  }
+
+  /**
+   * Adds the entries after {@link #getLastIndex}, unless the replay is complete. Any thread may
+   * call it during a step.
+   */
+  synchronized boolean tryAddEntries(long[] entryPositions) {
+    if (!isReplayComplete) {
+      addedPositions.addElements(addedPositions.size(), entryPositions);
+    }
+    return !isReplayComplete;
+  }
+
+  /** Completes the replay if {@code appliedIndex} is the last index, and returns whether it did. */
+  private synchronized boolean tryCompleteReplay(long appliedIndex) {
+    isReplayComplete = appliedIndex == getLastIndex();
+    return isReplayComplete;
+  }
+
+  private synchronized long getAddedPosition(int offset) {
+    return addedPositions.getLong(offset);
+  }
+
+  /** Returns the entry with the index {@code snapshotIndex + 1 + offset}. */
+  private LogEntry readEntry(int offset) throws IOException {
+    int cachedOffset = offset - positions.length;
+    int addedOffset = cachedOffset - cachedEntries.size();
+    if (cachedOffset >= 0 && addedOffset < 0) {
+      return cachedEntries.get(cachedOffset);
+    }
+    long position = cachedOffset < 0 ? positions[offset] : getAddedPosition(addedOffset);
+    return ReplicaState.readEntry(services.wal(), position);
   }
 
   long getPeakHeapBytes() {
@@ -149,12 +189,9 @@ final class StateLoad {
   private Progress replayLog() throws IOException {
     StateMachine loaded = getMachine();
     long unmeasuredBytes = 0;
-    for (int offset = 0; offset < positions.length + cachedEntries.size(); offset++) {
+    for (int offset = 0; !tryCompleteReplay(snapshotIndex + offset); offset++) {
       limit.checkSize(peakHeapBytes);
-      LogEntry entry =
-          offset < positions.length
-              ? ReplicaState.readEntry(services.wal(), positions[offset])
-              : cachedEntries.get(offset - positions.length);
+      LogEntry entry = readEntry(offset);
       EntryApplier.applyEntry(loaded, snapshotIndex + 1 + offset, entry);
       segments.writeReplayedBlocks(loaded.takeSealedBlocks());
       unmeasuredBytes += entry.getSizeBytes();
