@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's resources and load, and what it knows of its peers.
  *
- * @param isDegraded whether it hands its shards over, because its disk has stalled or it is
- *     stopping
+ * @param isDegraded whether its disk has stalled, or it was asked to stop
  * @param isVerified whether its disk is known to be current, and its restart proof says so
  * @param missingProofReason why its replicas wait for absent members, if any do
  * @param liveNodeIds this node and the peers that answer it
- * @param degradedNodeIds those of {@code liveNodeIds} that are degraded
+ * @param degradedNodeIds those of {@code liveNodeIds} that hand their shards over for one of these
+ *     reasons
  * @param stalledNodeIds those that have been degraded for seconds without a break, unlike a node
  *     whose syncs are only slow
  * @param oneWayNodeIds the live peers that do not reach it, or have removed it

@@ -57,6 +57,19 @@ public final class Node {
     return node;
   }
 
+  /**
+   * Makes status and readiness report this node as stopping, while it still serves. Returns null if
+   * it belongs to no cluster. Thread-safe.
+   */
+  public @Nullable PendingStop requestStop() {
+    ClusterNode current = core.getCluster();
+    if (current == null) {
+      return null;
+    }
+    current.getServices().directory().markStopRequested();
+    return new PendingStop(current.getServices().directory());
+  }
+
   /** Starts handing this node's shards over, so that stopping it causes no election. */
   public void startShutdown() {
     ClusterNode current = core.getCluster();
@@ -90,12 +103,6 @@ public final class Node {
                 voter ->
                     voter.nodeId() != core.getOptions().nodeId()
                         && current.getServices().directory().isAlive(voter.nodeId()));
-  }
-
-  /** Returns whether {@link #startShutdown} would now overload a cold peer. Thread-safe. */
-  public boolean isNeededByColdPeer() {
-    ClusterNode current = core.getCluster();
-    return current != null && current.getServices().directory().isNeededByColdPeer();
   }
 
   /** Call it before the environment's threads stop, while the node still knows its live peers. */

@@ -26,6 +26,7 @@ public final class PeerDirectory {
   private volatile ClusterDescriptor descriptor;
   private volatile Map<Integer, Peer> peers = Map.of();
   private volatile boolean isDegraded;
+  private volatile boolean isStopRequested;
   private volatile boolean isStopping;
   private volatile boolean isSlow;
   private volatile boolean isNeededByColdPeer;
@@ -138,6 +139,16 @@ public final class PeerDirectory {
 
   public void setNeededByColdPeer(boolean needed) {
     isNeededByColdPeer = needed;
+  }
+
+  /** Returns whether this node was asked to stop. It serves as before until {@link #isStopping}. */
+  public boolean isStopRequested() {
+    return isStopRequested;
+  }
+
+  /** Thread-safe. */
+  public void markStopRequested() {
+    isStopRequested = true;
   }
 
   public boolean isStopping() {

@@ -18,6 +18,7 @@ import lockstep.memory.MemoryBudget;
 import lockstep.memory.QueueLimits;
 import lockstep.monitoring.MonitoringServer;
 import lockstep.node.Node;
+import lockstep.node.PendingStop;
 import lockstep.protocol.Limits;
 import lockstep.sandbox.SandboxEvaluator;
 import lockstep.shard.machine.ShardStateMachineFactory;
@@ -191,9 +192,11 @@ public final class Server implements Closeable {
     if (node == null) {
       return;
     }
-    if (node.isNeededByColdPeer()) {
+    PendingStop stop = node.requestStop();
+    if (stop != null && stop.shouldWait()) {
       LOGGER.info("Stopping once the restarted servers have warmed up");
-      waitBeforeStop("the warm-up", WARM_UP_TIMEOUT, node::isNeededByColdPeer, "a peer is cold");
+      waitBeforeStop(
+          "the warm-up", WARM_UP_TIMEOUT, stop::shouldWait, "a peer is cold or has stopped");
     }
     node.startShutdown();
     waitBeforeStop(

@@ -22,6 +22,7 @@ import lockstep.environment.ResourceLimits;
 import lockstep.evaluation.StalledCalls;
 import lockstep.memory.MemoryBudget;
 import lockstep.node.Node;
+import lockstep.node.PendingStop;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.machine.ShardStateMachineFactory;
@@ -187,8 +188,9 @@ public final class SimulatedServer {
     Objects.requireNonNull(node).startShutdown();
   }
 
-  public boolean isNeededByColdPeer() {
-    return Objects.requireNonNull(node).isNeededByColdPeer();
+  /** Takes the first step of SIGTERM, which precedes {@link #startShutdown}. */
+  public PendingStop requestStop() {
+    return Objects.requireNonNull(Objects.requireNonNull(node).requestStop());
   }
 
   /** Kills the process, if any, and keeps it stopped until {@link #endOutage}. */

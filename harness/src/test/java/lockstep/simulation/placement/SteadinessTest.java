@@ -10,8 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.function.Predicate;
+import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.cluster.ClusterDescriptor.NodeState;
+import lockstep.node.PendingStop;
 import lockstep.simulation.cluster.SimulatedServer;
+import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedProcess;
 import org.junit.jupiter.api.AfterEach;
@@ -150,20 +153,56 @@ class SteadinessTest {
 
   @Test
   void busyServerIsNeededUntilARestartedPeerIsWarm() {
-    load.setCompilationDuration(6 * SECOND);
-    SimulatedServer peer =
-        load.cluster.getServers().stream()
-            .filter(Predicate.not(busyServer::equals))
-            .toList()
-            .get(0);
-    assertThat(busyServer.isNeededByColdPeer()).isFalse();
-    peer.startOutage(false);
-    scheduler.runFor(SECOND);
-    peer.endOutage();
-    scheduler.runFor(10 * SECOND);
-    assertThat(busyServer.isNeededByColdPeer()).isTrue();
+    assertThat(busyServer.requestStop().shouldWait()).isFalse();
+    restartPeer();
+    PendingStop stop = busyServer.requestStop();
+    assertThat(stop.shouldWait()).isTrue();
     scheduler.runFor(15 * SECOND);
-    assertThat(busyServer.isNeededByColdPeer()).isFalse();
+    assertThat(stop.shouldWait()).isFalse();
+  }
+
+  @Test
+  void clusterIsNotHealthyWhileAServerWaitsBeforeItsStop() {
+    restartPeer();
+    load.cluster.waitForStatus("a healthy cluster", StatusRound::isHealthy);
+    assertThat(busyServer.requestStop().shouldWait()).isTrue();
+    scheduler.runFor(SECOND);
+
+    StatusRound status = load.cluster.waitForStatus("any status", any -> true);
+    assertThat(status.nodes())
+        .filteredOn(node -> node.health().isDegraded())
+        .extracting(NodeStatus::nodeId)
+        .containsExactly(busyServer.getOptions().nodeId());
+    assertThat(load.getLeader(BUSY_SHARD)).isEqualTo(busyServer);
+  }
+
+  @Test
+  void serverThatWaitsForAWarmUpDoesNotStopTogetherWithAnother() {
+    restartPeer();
+    PendingStop stop = busyServer.requestStop();
+    assertThat(stop.shouldWait()).isTrue();
+    scheduler.runFor(15 * SECOND);
+    getPeer(1).startShutdown();
+    scheduler.runFor(SECOND);
+
+    assertThat(stop.shouldWait()).isTrue();
+    assertThat(busyServer.requestStop().shouldWait()).as("a later request").isFalse();
+  }
+
+  /** Leaves the peer caught up, but cold. */
+  private void restartPeer() {
+    load.setCompilationDuration(6 * SECOND);
+    getPeer(0).startOutage(false);
+    scheduler.runFor(SECOND);
+    getPeer(0).endOutage();
+    scheduler.runFor(10 * SECOND);
+  }
+
+  private SimulatedServer getPeer(int index) {
+    return load.cluster.getServers().stream()
+        .filter(Predicate.not(busyServer::equals))
+        .toList()
+        .get(index);
   }
 
   @Test

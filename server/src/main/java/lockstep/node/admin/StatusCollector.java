@@ -125,7 +125,7 @@ public final class StatusCollector {
             .toList();
     TopicBudget.Reading budget = resources.getTopicReading();
     return new NodeHealth(
-        directory.isDegraded(),
+        directory.isDegraded() || directory.isStopRequested(),
         cluster.getServices().prover().isVerified(),
         cluster.getServices().prover().describeMissingProof(),
         liveNodeIds,
