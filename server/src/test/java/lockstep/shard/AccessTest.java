@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The interleavings of permissions and quotas. The harness tests each operation of the API. */
 class AccessTest {
@@ -400,30 +401,62 @@ class AccessTest {
         .allMatch(sequence -> owner.getFailure(sequence) == FailureKind.LIMIT_EXCEEDED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a put counts as growth even if the channel drops a value of the same size",
-      withExceptions = AssertionError.class)
-  void putOnAFullSlidingChannelPassesAQuota() {
-    checkPutPassesQuota(ChannelBuffer.Kind.SLIDING);
+  @ParameterizedTest
+  @EnumSource(names = {"SLIDING", "DROPPING"})
+  void putThatDropsAsMuchAsItAddsPassesAQuota(ChannelBuffer.Kind kind) {
+    byte[] value = createValue(1000);
+    ObjectName events = createChannelOverQuota(kind, 1, value);
+
+    for (Operation put :
+        List.of(
+            new Operation.Put(events, value),
+            new Operation.Offer(events, value),
+            new Operation.PutAll(events, List.of(createValue(5000), value, value), 0),
+            new Operation.Put(events, new Envelope(0, new byte[1], null).wrapValue(createValue(9))),
+            new Operation.Reserve(events, /* canPark= */ true))) {
+      assertThat(owner.call(put)).as("%s", put).isNotInstanceOf(Result.Failed.class);
+    }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a put counts as growth even if the channel drops its value",
-      withExceptions = AssertionError.class)
-  void putOnAFullDroppingChannelPassesAQuota() {
-    checkPutPassesQuota(ChannelBuffer.Kind.DROPPING);
+  @ParameterizedTest
+  @EnumSource(names = {"SLIDING", "DROPPING"})
+  void putThatIsKeptInAdditionIsRefusedAtAQuota(ChannelBuffer.Kind kind) {
+    byte[] keyedValue = new Envelope(0, new byte[1], null).wrapValue(createValue(1000));
+    byte[] delayedValue = new Envelope(60_000, null, null).wrapValue(createValue(10));
+    ObjectName events = createChannelOverQuota(kind, 1, keyedValue);
+
+    assertPutIsRefused(events, keyedValue);
+    assertPutIsRefused(events, delayedValue);
   }
 
-  private void checkPutPassesQuota(ChannelBuffer.Kind kind) {
+  @ParameterizedTest
+  @CsvSource({"SLIDING, 1, 1001", "SLIDING, 2, 10", "DROPPING, 2, 10"})
+  void putThatEnlargesABufferIsRefusedAtAQuota(
+      ChannelBuffer.Kind kind, int bufferSize, int byteCount) {
+    assertPutIsRefused(
+        createChannelOverQuota(kind, bufferSize, createValue(1000)), createValue(byteCount));
+  }
+
+  private void assertPutIsRefused(ObjectName name, byte[] value) {
+    assertThat(owner.call(new Operation.Put(name, value)))
+        .isInstanceOfSatisfying(
+            Result.Failed.class,
+            failure -> assertThat(failure.kind()).isEqualTo(FailureKind.LIMIT_EXCEEDED));
+  }
+
+  /** Returns a value without an envelope. */
+  private static byte[] createValue(int byteCount) {
+    byte[] value = new byte[byteCount];
+    value[0] = 1;
+    return value;
+  }
+
+  private ObjectName createChannelOverQuota(ChannelBuffer.Kind kind, int bufferSize, byte[] value) {
     ObjectName events = fixture.createName(PREFIX + "events", 1);
-    Operation put = new Operation.Put(events, new byte[1000]);
-    owner.call(new Operation.CreateChannel(events, new ChannelBuffer(kind, 1)));
-    Result expected = owner.call(put);
+    owner.call(new Operation.CreateChannel(events, new ChannelBuffer(kind, bufferSize)));
+    owner.call(new Operation.Put(events, value));
     changePolicy(policy -> policy.withQuota(PREFIX, 100L));
     fixture.advanceTime(Duration.ofMillis(200));
-
-    assertThat(owner.call(put)).isEqualTo(expected);
+    return events;
   }
 }

@@ -42,6 +42,9 @@ final class AccessActions {
   private static final long TIMEOUT = 2 * SECOND;
   private static final int MAX_PENDING_COUNT = 8;
 
+  /** No run fills it, so that every put adds data. */
+  private static final int BUFFER_SIZE = 100_000;
+
   private final ClientContext context;
   private final Scheduler scheduler;
   private final AccessWorkload workload;
@@ -63,7 +66,7 @@ final class AccessActions {
     Operation operation =
         isCreation
             ? new Operation.CreateChannel(
-                workload.channel, new ChannelBuffer(ChannelBuffer.Kind.SLIDING, 2))
+                workload.channel, new ChannelBuffer(ChannelBuffer.Kind.SLIDING, BUFFER_SIZE))
             : new Operation.DeleteChannel(workload.channel);
     context.pendingOperations.put(id, operation);
     context.core.submit(

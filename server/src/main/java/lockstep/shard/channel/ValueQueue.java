@@ -164,6 +164,34 @@ public final class ValueQueue {
     }
   }
 
+  /**
+   * Returns the values that a full buffer drops if {@code newValues} are put. It omits those that
+   * only a delayed value, or one that its ordering key may block, could displace.
+   */
+  List<byte[]> listDroppedValues(List<byte[]> newValues, long extraCount) {
+    if (isBlocking() || values.size() < computeDropThreshold(extraCount)) {
+      return List.of();
+    }
+    List<byte[]> appendedValues =
+        newValues.stream().filter(value -> isAppendedAtOnce(value, newValues.size())).toList();
+    if (buffer.kind() != ChannelBuffer.Kind.SLIDING) {
+      return appendedValues;
+    }
+    Stream<byte[]> oldestValues =
+        values.copyFirst(appendedValues.size()).stream().map(BufferedValue::value);
+    return Stream.concat(oldestValues, appendedValues.stream())
+        .limit(appendedValues.size())
+        .toList();
+  }
+
+  /** Another of the {@code batchSize} values may have the same ordering key. */
+  private boolean isAppendedAtOnce(byte[] value, int batchSize) {
+    Envelope envelope = Envelope.parse(value);
+    byte[] orderingKey = envelope.orderingKey();
+    return envelope.delayMillis() == 0
+        && (orderingKey == null || (batchSize == 1 && !orderingKeys.containsKey(orderingKey)));
+  }
+
   private long computeDropThreshold(long extraCount) {
     return buffer.size() + (isPromise() ? 0 : extraCount);
   }

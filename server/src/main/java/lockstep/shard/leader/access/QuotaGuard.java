@@ -172,13 +172,14 @@ public final class QuotaGuard {
       return null;
     }
     ObjectName name = operation.channel();
-    long valueBytes = (long) ShardStatistics.VALUE_OVERHEAD_BYTES + operation.getPayloadBytes();
-    if (operation.isPut()
-        || operation instanceof Operation.Offer
-        || operation instanceof Operation.Reserve) {
+    List<byte[]> values = listAddedValues(operation);
+    long valueBytes = countValueBytes(values);
+    if (!values.isEmpty()) {
       Channel channel = creations.channelTable().findChannel(name);
-      if (name.isTopicName() || (channel != null && !channel.isClosed())) {
+      if (name.isTopicName()) {
         addGrowth(name, valueBytes);
+      } else if (channel != null && !channel.isClosed()) {
+        addGrowth(name, valueBytes - countValueBytes(channel.listDroppedValues(values)));
       }
     } else if (creations.isCreation(operation)
         && TopicName.findKind(name) != TopicName.Kind.PARTITION) {
@@ -186,6 +187,28 @@ public final class QuotaGuard {
     }
     // Its clause of alts! has already won.
     return admitGrowth(operation instanceof Operation.PutReserved ? valueBytes : 0);
+  }
+
+  /** A reservation counts as an empty value. */
+  private static List<byte[]> listAddedValues(Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.Put put) {
+      return List.of(put.value());
+    } else if (operation instanceof Operation.PutAll put) {
+      return put.values();
+    } else if (operation instanceof Operation.PutReserved put) {
+      return List.of(put.value());
+    } else if (operation instanceof Operation.Offer offer) {
+      return List.of(offer.value());
+    }
+    return operation instanceof Operation.Reserve ? List.of(new byte[0]) : List.of();
+  }
+
+  private static long countValueBytes(List<byte[]> values) {
+    long byteCount = 0;
+    for (byte[] value : values) {
+      byteCount += ShardStatistics.VALUE_OVERHEAD_BYTES + (long) value.length;
+    }
+    return byteCount;
   }
 
   /** Adds {@code byteCount}, which may be negative, to the growth of the current request. */
