@@ -57,6 +57,11 @@ final class Reachability {
   private static final Pattern EVAL_SEGMENT = Pattern.compile("\\$eval\\d+(?=\\$)");
   private static final Pattern GENERATED_NUMBER = Pattern.compile("__\\d+|(?<=\\$eval)\\d+");
 
+  /**
+   * The step of a path after which the code is Lockstep's, whose declarations no user can change.
+   */
+  private static final Pattern API_STEP = Pattern.compile("#'lockstep\\.(core|async)/");
+
   private static final ClassValue<Set<String>> OVERRIDABLE_METHOD_NAMES =
       new ClassValue<>() {
         @Override
@@ -154,9 +159,11 @@ final class Reachability {
       return;
     } else if (DeliveryHandle.class.isAssignableFrom(type)) {
       throw new UnencodableValueException(
-          ClientOnly.REFUSAL
-              + ". To pass a Delivery to acknowledge or isHeld there, declare it as"
-              + " lockstep.handle.DeliveryHandle");
+          API_STEP.matcher(queue.getPath()).find()
+              ? ClientOnly.REFUSAL
+              : ClientOnly.REFUSAL
+                  + ". To pass a Delivery to acknowledge or isHeld there, declare it as"
+                  + " lockstep.handle.DeliveryHandle");
     }
     ReachedClass reached = reachClass(type);
     if (reached.isUsedAsType) {

@@ -154,9 +154,11 @@
                                          "get-failure" #(ls/dosync (lsa/get-failure channel 1))
                                          "delete!" #(ls/dosync (lsa/delete! channel))
                                          "take-batch!" #(ls/dosync (lsa/take-batch! channel 2))
+                                         "topic" #(ls/dosync (lsa/topic client "events"))
+                                         "consume" #(ls/dosync (lsa/consume channel identity))
                                          "scan" #(ls/dosync (vec (ls/scan client "")))}]
       (is (thrown-with-msg? Exception
-                            (re-pattern (str "/" operation " -> this operation runs only in a client"))
+                            (re-pattern (str "/" operation " -> this operation runs only in a client(?!.*DeliveryHandle)"))
                             (run-transaction))))))
 
 (defn- then-accept [^CompletableFuture future f]
