@@ -22,6 +22,7 @@ import lockstep.shard.routing.KeyReport;
 import lockstep.storage.NodeStorage;
 import lockstep.time.Timeouts;
 import lockstep.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -205,7 +206,7 @@ public final class ControlPlane implements PeerEvents {
   @Override
   public void handleMessage(int sourceNodeId, ControlMessage message) {
     if (message instanceof ControlMessage.Routes routes) {
-      handleRoutes(routes.routes());
+      handleRoutes(routes.routes(), sourceNodeId);
     } else if (message instanceof ControlMessage.Keys keys) {
       services.keyTable().recordReport(keys.report(), loop.nanoTime());
     } else if (message instanceof ControlMessage.DescriptorChanged changed) {
@@ -221,9 +222,15 @@ public final class ControlPlane implements PeerEvents {
     }
   }
 
-  /** Takes in routes from a peer. One may name this node as leader from before a restart. */
-  private void handleRoutes(List<Route> routes) {
+  @Override
+  public void handleLateRoutes(List<Route> routes) {
+    handleRoutes(routes, /* runningSourceId= */ null);
+  }
+
+  /** Takes in routes from a peer. One may name a node as leader from before its restart. */
+  private void handleRoutes(List<Route> routes, @Nullable Integer runningSourceId) {
     List<Route> resignations = new ArrayList<>();
+    List<Route> newRoutes = new ArrayList<>();
     for (Route route : routes) {
       // A server that has replaced this one has the same node id.
       Member own = route.membership().findMemberOnNode(directory.getOwnNodeId());
@@ -236,10 +243,29 @@ public final class ControlPlane implements PeerEvents {
       if (isOutdatedClaim) {
         resignations.add(route.withoutLeader());
       }
-      handleRoute(isOutdatedClaim ? route.withoutLeader() : route);
+      if (handleRoute(isOutdatedClaim ? route.withoutLeader() : route) && !isOutdatedClaim) {
+        newRoutes.add(route);
+      }
     }
+    newRoutes.stream()
+        .map(Route::leader)
+        .filter(leaderId -> leaderId != null && !leaderId.equals(runningSourceId))
+        .distinct()
+        .forEach(leaderId -> returnToLeader(leaderId, newRoutes));
     if (!resignations.isEmpty()) {
       failureDetector.broadcast(new ControlMessage.Routes(resignations));
+    }
+  }
+
+  /**
+   * Sends {@code nodeId} those of {@code routes} that name it as leader. They may come from an
+   * earlier process of that node, and have arrived after its restart. Only it can withdraw them. If
+   * it is not connected, the next control link starts with all routes.
+   */
+  private void returnToLeader(int nodeId, List<Route> routes) {
+    List<Route> ledRoutes = routes.stream().filter(route -> route.isLedBy(nodeId)).toList();
+    if (!ledRoutes.isEmpty()) {
+      failureDetector.send(nodeId, new ControlMessage.Routes(ledRoutes));
     }
   }
 
@@ -250,11 +276,14 @@ public final class ControlPlane implements PeerEvents {
     networkLoop.handleAddressChange();
   }
 
-  private void handleRoute(Route route) {
-    if (services.routes().update(route)) {
+  /** Returns whether {@code route} was newer than the known one. */
+  private boolean handleRoute(Route route) {
+    boolean isNewer = services.routes().update(route);
+    if (isNewer) {
       loops.executeOnAll(shardLoop -> shardLoop.handleRoute(route));
       networkLoop.handleRoute(route.shard());
     }
+    return isNewer;
   }
 
   private long computeCommitLatencyNanos() {

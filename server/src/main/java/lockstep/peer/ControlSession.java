@@ -44,6 +44,8 @@ public final class ControlSession implements InboundSession {
       if (message instanceof Ping ping) {
         handlePing(ping);
 
+      } else if (message instanceof ControlMessage.Routes routes && !positions.isLastBoot(boot)) {
+        events.handleLateRoutes(routes.routes());
       } else {
         events.handleMessage(boot.nodeId(), message);
       }

@@ -20,4 +20,7 @@ public interface PeerEvents {
 
   /** Handles any message but a ping or its answer. */
   void handleMessage(int sourceNodeId, ControlMessage message);
+
+  /** Replaces {@link #handleMessage} for routes whose sender has restarted since it sent them. */
+  void handleLateRoutes(List<Route> routes);
 }

@@ -33,6 +33,14 @@ public final class PeerPositions {
     };
   }
 
+  /** Returns whether no other boot of its node has first connected after {@code boot}. */
+  synchronized boolean isLastBoot(Boot boot) {
+    return positionsByNode.getOrDefault(boot.nodeId(), Map.of()).keySet().stream()
+        .reduce((earlier, later) -> later)
+        .filter(boot::equals)
+        .isPresent();
+  }
+
   /** Returns the observations of other boots on the data directory of {@code current}. */
   synchronized List<Observation> listObservations(Boot current) {
     return positionsByNode.getOrDefault(current.nodeId(), Map.of()).entrySet().stream()

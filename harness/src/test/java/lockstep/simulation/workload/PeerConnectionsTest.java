@@ -5,6 +5,7 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,7 @@ import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that affect only some of the connections between two servers. */
 class PeerConnectionsTest {
@@ -89,6 +91,43 @@ class PeerConnectionsTest {
     nodes.scheduler.runFor(delayMillis * MILLISECOND);
 
     assertThat(nodes.getStatus(blocked).health().oneWayNodeIds()).containsExactly(0, 1);
+  }
+
+  /** A peer that keeps that route counts the shard as reachable, so {@code force} would skip it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void routeThatArrivesAfterItsLeaderRestartedIsWithdrawn(int delayedSocketIndex)
+      throws IOException {
+    ScriptedNodes group = new ScriptedNodes(3, 1);
+    group.scheduler.runFor(SECOND);
+    SimulatedServer lost = group.getLeader(0);
+    List<SimulatedServer> survivors = group.getPeers(lost);
+    List<Socket> controlSockets =
+        survivors.stream()
+            .flatMap(server -> server.getHost().getSockets().stream())
+            .filter(socket -> socket.getLane() != DataConnections.LANE)
+            .filter(socket -> !socket.getPeerHost().equals(lost.getHost()))
+            .toList();
+    controlSockets.forEach(socket -> socket.setReadingPaused(true));
+    lost.startOutage(false);
+    group.scheduler.runFor(50 * MILLISECOND);
+    SimulatedServer successor =
+        survivors.stream().filter(server -> server.isLeading(0)).findFirst().orElseThrow();
+    // Each server opens one control connection. The successor's has its unread route.
+    List<Socket> followerSockets =
+        controlSockets.stream()
+            .filter(socket -> socket.getPeerHost().equals(successor.getHost()))
+            .toList();
+    assertThat(followerSockets).hasSize(2);
+    successor.startOutage(true);
+    successor.endOutage();
+    followerSockets.get(1 - delayedSocketIndex).setReadingPaused(false);
+    group.scheduler.runFor(SECOND);
+    followerSockets.get(delayedSocketIndex).setReadingPaused(false);
+
+    group.runForce();
+
+    assertThat(group.awaitResult(group.connectClient().increment(0))).isEqualTo(1);
   }
 
   @Test
