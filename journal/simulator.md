@@ -151,3 +151,15 @@ before its successor's first heartbeat. It is reset to one failure timeout, whic
 In seed 41181 a server halted on an invariant: a snapshot listed a block of a topic that its files lacked. Each read of `SegmentFiles` first writes the queued blocks, and a backup's read had met a disk
 that was full for 6 ms. The backup passed the error to its client, so the server ran on without the block. Nothing was lost, since the log still had it, but the halt came later and named no cause.
 The failure is now kept, so the background writer fails too and the server halts with the disk's error. A retry was rejected, because the failure can also be that of a sync. `SegmentFilesTest` covers it.
+
+## Sweep of a2857ba
+
+| Seed | Report | Cause | Fix and test |
+|---|---|---|---|
+| 2204 | `force` never plans one shard | A leader's route reached a peer 100 ms after that leader had restarted and exchanged routes with it. Only the named node withdraws a route, and it never saw this one, so the peer counted the shard as reachable for good | A new route goes back to the leader that it names, unless that leader's running process sent it. `PeerConnectionsTest` |
+| 42148 | Two transactions wait on live shards | The checker was wrong. A leader that had lost its majority 240 ms earlier coordinated a transaction, and got a grant of a live shard's key. That key is stuck until the shard returns, as the manual says. Seed 69475 above may be the same | The probe lets an operation wait only for a key that a dead shard has proposed and that a server reports as stuck |
+
+A first fix for 2204 sent every new route back. That is simpler, but adds messages to every failover. With its draws `idleShardsShareTimersAndFrames` and `CutPauseTest` failed.
+The first exceeds its limit in 2 of 5 other schedules without any change; the second failed in 1 of 30, and was not diagnosed.
+
+In 42148 the leader already knew that its followers were down. It could refuse to coordinate from then on, which would narrow the window, but not close it. That was not built.

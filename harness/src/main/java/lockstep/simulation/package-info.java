@@ -38,7 +38,8 @@
  *   <li>While the link between two servers is cut, a new client can use every shard, and every pair
  *       of shards in a transaction.
  *   <li>Shards without a majority answer nothing. A new client can use the other shards, including
- *       keys that a pending transaction shares with a dead shard.
+ *       keys that a pending transaction shares with a dead shard. Only a key that a dead shard has
+ *       asked for, and that a server reports as stuck, may wait.
  *   <li>After {@code node remove}, no leader lists the server.
  * </ul>
  *

@@ -1,10 +1,15 @@
 package lockstep.simulation.cluster;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import lockstep.checker.SnapshotLossChecker;
+import lockstep.protocol.ObjectName;
 import lockstep.shard.CutMessage;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.link.RequestId;
@@ -24,6 +29,7 @@ public final class LeaderActivity {
 
   private final List<SnapshotLossChecker.Term> terms = new ArrayList<>();
   private final Set<Integer> pausedShards = new HashSet<>();
+  private final Map<ObjectName, BitSet> coordinatorsByKey = new HashMap<>();
   private long decisionCount;
 
   public int getTermCount() {
@@ -57,13 +63,22 @@ public final class LeaderActivity {
     return decisionCount;
   }
 
+  /** Returns the shards that have ever proposed an attempt on {@code key} to another shard. */
+  public IntStream listCoordinators(ObjectName key) {
+    return coordinatorsByKey.getOrDefault(key, new BitSet()).stream();
+  }
+
   void recordTerm(long loadTime, long startTime) {
     terms.add(new SnapshotLossChecker.Term(loadTime, startTime));
   }
 
-  void recordMessage(int shard, LinkMessage message) {
+  void recordMessage(int shard, int sourceShard, LinkMessage message) {
     if (message instanceof LinkMessage.Deliver) {
       decisionCount++;
+    } else if (message instanceof LinkMessage.Propose propose) {
+      for (ObjectName key : propose.proposal().footprint().keys()) {
+        coordinatorsByKey.computeIfAbsent(key, unused -> new BitSet()).set(sourceShard);
+      }
     } else if (message instanceof LinkMessage.Cut cut
         && cut.message() instanceof CutMessage.Pause) {
       pausedShards.add(shard);

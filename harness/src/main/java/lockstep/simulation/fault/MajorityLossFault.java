@@ -6,7 +6,10 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lockstep.protocol.ObjectName;
 import lockstep.simulation.cluster.ClusterProfile;
+import lockstep.simulation.cluster.LeaderActivity;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 
@@ -41,7 +44,23 @@ final class MajorityLossFault {
             .boxed()
             .collect(Collectors.toSet());
     context.workload.checkAvailability(
-        profile.shardCount(), liveShards, profile.extendTimeout(PROBE_TIMEOUT));
+        profile.shardCount(),
+        liveShards,
+        profile.extendTimeout(PROBE_TIMEOUT),
+        () -> findStuckKeys(context, liveShards));
     context.endAllFaults();
+  }
+
+  /**
+   * Returns the keys that a server reports as stuck, and that a dead shard has asked for. A leader
+   * that has just lost its majority can still get a grant, and nobody knows whether it committed.
+   */
+  private static Set<ObjectName> findStuckKeys(FaultContext context, Set<Integer> liveShards) {
+    LeaderActivity activity = context.cluster.getLeaderActivity();
+    return context.cluster.waitForStatus("a status", round -> true).nodes().stream()
+        .flatMap(node -> Stream.ofNullable(node.health()))
+        .flatMap(health -> health.stuckKeys().stream())
+        .filter(key -> !activity.listCoordinators(key).allMatch(liveShards::contains))
+        .collect(Collectors.toSet());
   }
 }

@@ -4,9 +4,12 @@ import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import lockstep.checker.ViolationException;
 import lockstep.protocol.ObjectName;
 import lockstep.simulation.environment.Scheduler;
@@ -14,7 +17,7 @@ import lockstep.simulation.environment.Scheduler;
 /**
  * Checks, with a new client and new keys, that shards without a majority answer nothing and that
  * the others keep working, also on busy keys, and on keys that a pending transaction shares with a
- * dead shard.
+ * dead shard, unless that shard coordinates the transaction.
  */
 final class AvailabilityProbe {
 
@@ -28,6 +31,7 @@ final class AvailabilityProbe {
   private final int shardCount;
   private final Set<Long> liveOperationIds = new TreeSet<>();
   private final Set<Long> deadOperationIds = new TreeSet<>();
+  private final Map<Long, List<Key>> keysByOperationId = new HashMap<>();
 
   AvailabilityProbe(SimulatedClient client, int shardCount) {
     this.client = client;
@@ -37,7 +41,7 @@ final class AvailabilityProbe {
   }
 
   /** Runs the simulation until the operations on {@code liveShards} have completed. */
-  void checkShards(Set<Integer> liveShards, long timeout) {
+  void checkShards(Set<Integer> liveShards, long timeout, Supplier<Set<ObjectName>> stuckKeys) {
     List<Key> liveKeys = new ArrayList<>();
     List<Key> deadKeys = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
@@ -53,23 +57,32 @@ final class AvailabilityProbe {
     for (Key key : liveKeys) {
       liveOperationIds.add(writeKeys(key));
       liveKeys.forEach(other -> liveOperationIds.add(writeKeys(key, other)));
-      liveOperationIds.add(client.objects.readObject(key, key.name()));
+      long readId = client.objects.readObject(key, key.name());
+      liveOperationIds.add(readId);
+      keysByOperationId.put(readId, List.of(key));
     }
 
     if (liveKeys.size() > 1) {
       writeBusyPair(liveKeys.get(0), liveKeys.get(liveKeys.size() - 1));
     }
     Set<Long> pendingIds = client.context.pendingOperations.keySet();
-    if (!scheduler.runUntil(
-        () -> liveOperationIds.stream().noneMatch(pendingIds::contains), timeout)) {
-      liveOperationIds.retainAll(pendingIds);
-      throw new ViolationException(
-          "availability", "operations " + liveOperationIds + " wait on live shards " + liveShards);
-    }
+    scheduler.runUntil(() -> liveOperationIds.stream().noneMatch(pendingIds::contains), timeout);
+    liveOperationIds.retainAll(pendingIds);
     deadOperationIds.removeAll(pendingIds);
     if (!deadOperationIds.isEmpty()) {
       throw new ViolationException(
           "availability", "operations " + deadOperationIds + " ended without a majority");
+    }
+    if (!liveOperationIds.isEmpty()) {
+      Set<ObjectName> stuckNames = stuckKeys.get();
+      liveOperationIds.removeIf(
+          id ->
+              keysByOperationId.getOrDefault(id, List.of()).stream()
+                  .anyMatch(key -> stuckNames.contains(key.name())));
+    }
+    if (!liveOperationIds.isEmpty()) {
+      throw new ViolationException(
+          "availability", "operations " + liveOperationIds + " wait on live shards " + liveShards);
     }
   }
 
@@ -95,6 +108,7 @@ final class AvailabilityProbe {
     TransactionBuilder transaction = new TransactionBuilder(client.context);
     transaction.addPredictedWrites(List.of(keys));
     transaction.submitTransaction(result -> {});
+    keysByOperationId.put(transaction.id, List.of(keys));
     return transaction.id;
   }
 }

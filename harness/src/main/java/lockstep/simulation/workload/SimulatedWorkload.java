@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.SnapshotLossChecker;
@@ -211,7 +212,13 @@ public final class SimulatedWorkload {
    * AvailabilityProbe}.
    */
   public void checkAvailability(int shardCount, Set<Integer> liveShards, long timeout) {
-    new AvailabilityProbe(createClient(), shardCount).checkShards(liveShards, timeout);
+    checkAvailability(shardCount, liveShards, timeout, Set::of);
+  }
+
+  /** Allows operations on the {@code stuckKeys} to wait. It gets those only after the timeout. */
+  public void checkAvailability(
+      int shardCount, Set<Integer> liveShards, long timeout, Supplier<Set<ObjectName>> stuckKeys) {
+    new AvailabilityProbe(createClient(), shardCount).checkShards(liveShards, timeout, stuckKeys);
   }
 
   /** Stops new actions, starts a client that empties the channels, and waits for the rest. */
