@@ -184,7 +184,8 @@ public final class KeyPlacer implements KeyMover.Listener {
       return null;
     }
     PoolStatus status =
-        planner.computeStatus(term.shard, percent < MIN_ANNOUNCED_PERCENT ? 0 : percent);
+        planner.computeStatus(
+            term.shard, percent < MIN_ANNOUNCED_PERCENT ? 0 : percent, loads.getAttemptCount());
     return status.equals(PoolStatus.IDLE) && status.equals(table.getPoolStatus(term.shard))
         ? null
         : status;
