@@ -50,7 +50,6 @@ public final class KeyLoadTracker {
   private final Map<ObjectName, KeyLoad> objects = new LinkedHashMap<>();
   private final Map<ObjectName, KeyLoad> putKeys = new LinkedHashMap<>();
   private int decayCount;
-  private float attemptCount;
 
   /** Follows the median duration of a grant, which includes the queueing delays of busy servers. */
   private long grantNanos;
@@ -65,7 +64,6 @@ public final class KeyLoadTracker {
 
   /** Counts an attempt of {@code coordinator} on the keys and put keys of {@code part}. */
   public void countAttempt(Footprint part, RouteBasis basis, int coordinator) {
-    attemptCount++;
     for (int index = 0; index < part.keys().size(); index++) {
       countUse(part.keys().get(index), false, basis, coordinator);
     }
@@ -90,11 +88,6 @@ public final class KeyLoadTracker {
       load.sharedCount += coordinator != shard && coordinator == load.lastCoordinator ? 0 : 1;
       load.lastCoordinator = coordinator;
     }
-  }
-
-  /** Returns the recent attempts on any keys or deliveries, which decay like those of a key. */
-  public long getAttemptCount() {
-    return Math.round(attemptCount);
   }
 
   public @Nullable KeyLoad findLoad(ObjectName name, boolean isPutKey) {
@@ -128,7 +121,6 @@ public final class KeyLoadTracker {
   public List<KeyLoad> decayLoads(long commitNanos) {
     saturatingCount =
         WINDOW_SECONDS * 1e9f / Math.max(grantNanos, COMMITS_PER_HANDOVER * commitNanos);
-    attemptCount *= DECAY_FACTOR;
     // The estimate must not outlive the last grant.
     grantNanos -= grantNanos / 16;
     if (++decayCount % DECAYS_PER_FILTER_DECAY == 0) {

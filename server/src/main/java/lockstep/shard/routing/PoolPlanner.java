@@ -22,13 +22,6 @@ public final class PoolPlanner {
   /** Below this a pool takes keys back. */
   private static final int UNDERLOADED_PERCENT = 55;
 
-  /**
-   * An overloaded pool gives away all keys if its other work exceeds the utilization of a later
-   * pool by this, and takes none back above half of it. It could keep only the few busiest, which
-   * would then share many attempts with the next pool. journal/scale.md has the measurements.
-   */
-  private static final int OTHER_WORK_MARGIN_PERCENT = 20;
-
   /** By this factor a count must pass the boundary between two pools before its key moves. */
   private static final float BOUNDARY_MARGIN = 1.5f;
 
@@ -87,47 +80,31 @@ public final class PoolPlanner {
     return presentPool;
   }
 
-  /**
-   * Returns the next status of {@code pool}.
-   *
-   * @param attemptCount all recent attempts on its shard, in the unit of {@link BusyKey#count}
-   */
-  public PoolStatus computeStatus(int pool, int utilizationPercent, long attemptCount) {
+  /** Returns the next status of {@code pool}, whose present keys have caused its utilization. */
+  public PoolStatus computeStatus(int pool, int utilizationPercent) {
     PoolStatus previous = table.getPoolStatus(pool);
     int maxKeyCount = previous.maxKeyCount();
     // Within two measurements the other pools have announced the same rise of the load.
     int sustainedPercent = Math.min(utilizationPercent, previous.utilizationPercent());
     List<BusyKey> keys = pooledKeys.stream().filter(key -> key.shard() == pool).toList();
-    long pooledCount = keys.stream().mapToLong(BusyKey::count).sum();
-    long otherPercent =
-        utilizationPercent - utilizationPercent * pooledCount / Math.max(1, attemptCount);
-    int minLaterPercent =
+    boolean canGiveKeys =
         IntStream.range(pool + 1, minCounts.length)
-            .map(later -> table.getPoolStatus(later).utilizationPercent())
-            .min()
-            .orElse(100);
-    boolean canGiveKeys = 2 * minLaterPercent < sustainedPercent;
+            .anyMatch(
+                later -> 2 * table.getPoolStatus(later).utilizationPercent() < sustainedPercent);
     if (utilizationPercent < UNDERLOADED_PERCENT) {
-      if (maxKeyCount > 0 || otherPercent - minLaterPercent < OTHER_WORK_MARGIN_PERCENT / 2) {
-        maxKeyCount = maxKeyCount > pooledKeys.size() ? PoolStatus.UNLIMITED : 2 * maxKeyCount + 1;
-      }
+      maxKeyCount = maxKeyCount > pooledKeys.size() ? PoolStatus.UNLIMITED : 2 * maxKeyCount + 1;
     } else if (canGiveKeys && keys.isEmpty() && sustainedPercent > TARGET_PERCENT) {
       maxKeyCount = 0;
     } else if (canGiveKeys && sustainedPercent > OVERLOADED_PERCENT) {
-      long retainedCount = pooledCount * TARGET_PERCENT / utilizationPercent;
-      maxKeyCount =
-          otherPercent - minLaterPercent >= OTHER_WORK_MARGIN_PERCENT
-              ? 0
-              : Math.min(maxKeyCount, countRetainedKeys(keys, retainedCount));
+      maxKeyCount = Math.min(maxKeyCount, countRetainedKeys(keys, utilizationPercent));
     }
     return new PoolStatus(utilizationPercent, maxKeyCount);
   }
 
-  /**
-   * Returns how many of {@code keys} fit {@code maxCount}, or no limit if they cannot be divided.
-   */
-  private static int countRetainedKeys(List<BusyKey> keys, long maxCount) {
-    long budget = maxCount;
+  /** Returns how many of {@code keys} fit the target, or no limit if they cannot be divided. */
+  private static int countRetainedKeys(List<BusyKey> keys, int utilizationPercent) {
+    long budget =
+        keys.stream().mapToLong(BusyKey::count).sum() * TARGET_PERCENT / utilizationPercent;
     for (int index = 0; index < keys.size(); index++) {
       BusyKey key = keys.get(index);
       budget -= key.count();

@@ -22,8 +22,7 @@
  *
  * <p>Keys fill the pools in the order of their rates, and skip a pool that is unreachable or has a
  * shortage. Every 2 s each pool adjusts its own limit on keys by its utilization. It lowers the
- * limit only after two readings in a row, and doubles it when it is underloaded. An overloaded pool
- * with much other work, such as busy channels, gives away all its keys. {@link PoolPlanner} has the
- * thresholds.
+ * limit only after two readings in a row, and doubles it when it is underloaded. {@link
+ * PoolPlanner} has the thresholds.
  */
 package lockstep.shard.routing;

@@ -41,10 +41,7 @@ class PoolPlannerTest {
       planner.updatePlan(isAvailable);
       for (int pool = 0; pool < POOL_COUNT; pool++) {
         int percent = Math.min(100, computePercent(pool, totalPercent));
-        long attemptCount =
-            (long) computePercent(pool, totalPercent) * Arrays.stream(counts).sum() / totalPercent;
-        PoolStatus status = planner.computeStatus(pool, percent, attemptCount);
-        table.recordReport(new KeyReport(pool, List.of(), status), 0);
+        table.recordReport(new KeyReport(pool, List.of(), planner.computeStatus(pool, percent)), 0);
       }
     }
     return moveCount;
@@ -84,22 +81,9 @@ class PoolPlannerTest {
     assertThat(listUsedPools()).containsExactly(0);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {45, 60, 80})
-  void poolWithMuchOtherLoadGivesAwayAllKeysUntilThatEnds(int otherPercent) {
-    Arrays.fill(otherPercents, 20);
-    otherPercents[0] = otherPercent;
-    assertThat(runRounds(30, 60)).isEqualTo(KEY_COUNT);
-    assertThat(listUsedPools()).containsExactly(1);
-
-    otherPercents[0] = 20;
-    var unused = runRounds(30, 30);
-    assertThat(listUsedPools()).containsExactly(0);
-  }
-
   @Test
-  void poolsWithEqualOtherLoadDivideTheKeys() {
-    Arrays.fill(otherPercents, 40);
+  void poolIsBudgetedByItsOwnOtherLoad() {
+    otherPercents[0] = 60;
     var unused = runRounds(20, 60);
     assertThat(computePercent(0, 60)).isLessThanOrEqualTo(90);
     assertThat(listUsedPools()).containsExactly(0, 1);

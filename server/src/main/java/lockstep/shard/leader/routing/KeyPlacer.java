@@ -184,8 +184,7 @@ public final class KeyPlacer implements KeyMover.Listener {
       return null;
     }
     PoolStatus status =
-        planner.computeStatus(
-            term.shard, percent < MIN_ANNOUNCED_PERCENT ? 0 : percent, loads.getAttemptCount());
+        planner.computeStatus(term.shard, percent < MIN_ANNOUNCED_PERCENT ? 0 : percent);
     return status.equals(PoolStatus.IDLE) && status.equals(table.getPoolStatus(term.shard))
         ? null
         : status;
