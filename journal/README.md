@@ -29,7 +29,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 
 | Subject | Entries |
 |---|---|
-| The dispatch job | [Where the time goes](where-the-time-goes.md), [tail latency](tail-latency.md), [failover](failover.md), [scaling](scaling.md) |
+| The dispatch job | [Where the time goes](where-the-time-goes.md), [tail latency](tail-latency.md), [failover](failover.md), [scaling](scaling.md), [ten times the load](scale.md) |
 | CPU time | [Clients](client-cost.md), [their hand-offs and batch operations](client-hand-offs.md), [transactions](transaction-cost.md), [ordering across shards](link-cost.md), [what is left in the shards](batch-cost.md), [evaluating and applying](evaluation-cost.md), [codecs, functions and followers](codec-cost.md), [parallel evaluation and runs of swaps](parallel-evaluation.md) |
 | Other workloads | [Every feature](breadth.md), [other systems](peers.md) |
 | Reviews, all by models | [Design](design-review.md), [promises](promise-audit.md), [the data path](data-path-check.md), [platform assumptions](assumptions.md), [idiomatic programs](idiomatic-programs.md), [a new user's trial](new-user-trial.md), [topics under faults](topic-check.md), and new inputs for [channels](input-review-channels.md) and [values](input-review-values.md) |

@@ -78,4 +78,4 @@ The origin instead removes the predicted names that a function often leaves unus
 - The planner trusted reachability, which lags a lost majority by a second. The simulator found a key of two healthy shards in transit to a dead pool. A move now starts with an offer.
 - A pool first gave keys away only to an idle next pool. In a test at three times one pool's capacity, the second stayed at 176% because the third was at 60%.
 
-Several pools have run only in `PoolPlannerTest`, never on real processes.
+Several pools first ran on real processes [at ten times the load](scale.md), where they did not raise the rate.
