@@ -45,7 +45,7 @@ final class PlantedBugs {
         new PlantedBug(
             "a full quota admits a put",
             "shard.leader.access.QuotaGuard",
-            "addGrowth(name, valueBytes - countValueBytes(channel.listDroppedValues(values)));",
+            "addGrowth(name, valueBytes - countValueBytes(droppedValues));",
             ""),
         new PlantedBug(
             "a transaction does not check the names that it reads",

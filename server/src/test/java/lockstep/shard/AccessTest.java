@@ -412,8 +412,8 @@ class AccessTest {
             new Operation.Put(events, value),
             new Operation.Offer(events, value),
             new Operation.PutAll(events, List.of(createValue(5000), value, value), 0),
-            new Operation.Put(events, new Envelope(0, new byte[1], null).wrapValue(createValue(9))),
-            new Operation.Reserve(events, /* canPark= */ true))) {
+            new Operation.Put(
+                events, new Envelope(0, new byte[1], null).wrapValue(createValue(9))))) {
       assertThat(owner.call(put)).as("%s", put).isNotInstanceOf(Result.Failed.class);
     }
   }
@@ -437,8 +437,21 @@ class AccessTest {
         createChannelOverQuota(kind, bufferSize, createValue(1000)), createValue(byteCount));
   }
 
+  /** The value that follows a reservation may exceed the quota, because its clause has won. */
+  @ParameterizedTest
+  @EnumSource(names = {"SLIDING", "DROPPING"})
+  void reservationInAFullBufferIsRefusedAtAQuota(ChannelBuffer.Kind kind) {
+    ObjectName events = createChannelOverQuota(kind, 1, createValue(1000));
+
+    assertExceedsQuota(new Operation.Reserve(events, /* canPark= */ true));
+  }
+
   private void assertPutIsRefused(ObjectName name, byte[] value) {
-    assertThat(owner.call(new Operation.Put(name, value)))
+    assertExceedsQuota(new Operation.Put(name, value));
+  }
+
+  private void assertExceedsQuota(Operation operation) {
+    assertThat(owner.call(operation))
         .isInstanceOfSatisfying(
             Result.Failed.class,
             failure -> assertThat(failure.kind()).isEqualTo(FailureKind.LIMIT_EXCEEDED));

@@ -179,7 +179,10 @@ public final class QuotaGuard {
       if (name.isTopicName()) {
         addGrowth(name, valueBytes);
       } else if (channel != null && !channel.isClosed()) {
-        addGrowth(name, valueBytes - countValueBytes(channel.listDroppedValues(values)));
+        // A reservation admits a value of any size, which may also be withheld and drop nothing.
+        List<byte[]> droppedValues =
+            operation instanceof Operation.Reserve ? List.of() : channel.listDroppedValues(values);
+        addGrowth(name, valueBytes - countValueBytes(droppedValues));
       }
     } else if (creations.isCreation(operation)
         && TopicName.findKind(name) != TopicName.Kind.PARTITION) {
