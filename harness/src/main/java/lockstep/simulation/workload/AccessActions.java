@@ -199,9 +199,14 @@ final class AccessActions {
               public void handleDelivery(DeliveredValue delivery, TakerEpoch epoch) {
                 take = null;
                 long id = ProgramRun.LONG_CODEC.decode(delivery.value());
-                use.checkPermitted(findStartTime(id, use));
+                long earliestTime = findStartTime(id, use);
+                use.checkPermitted(earliestTime);
                 submit(
                     new Operation.Ack(delivery.id()), new Use("an ack", TAKE.mask), Growth.NEVER);
+                // Drains a backlog, because only a waiting take can outlast a revocation.
+                if (earliestTime == use.startTime && !context.isFinishing && !context.isClosing) {
+                  takeValue();
+                }
               }
 
               @Override
