@@ -94,7 +94,51 @@ The simulator reproduces the chained waits. These runs have `--pattern dispatch`
 | 8 keys, with ranks at most 50 ms apart | 2,083, and 7,153 never finished | 9,290 |
 | 8 keys, and a key is pooled if 4% of its attempts are shared instead of 25% | 176 | 0 |
 
-The last row also pools the busy drivers, so the chains seem to run through drivers that stay at home. It is the most promising next step, but it puts more of all tasks on the pools, and has not run on real processes.
+The last row also pools the busy drivers, so the chains seem to run through drivers that stay at home. It puts more of all tasks on the pools, does not help [Zipf transfers](#pooling-a-key-if-4-of-its-attempts-are-shared), and has not run on real processes.
+
+## With the production planner
+
+`PoolDivisionTest` shows the bug without a fixed limit. The first pool reaches 99%, and keeps 7 of 106 keys at the end:
+
+```sh
+bin/lockstep simulate contention --pattern zipf --servers 6 --shards 4 --clients 20 --input-cpu-us 175 --commit-ms 50 \
+  --rates 2000,4000,4000,4000,4000,4000,4000,4000,4000,4000,4000,4000
+```
+
+The control never divides, because `OVERLOADED_PERCENT` is out of reach. It drains the backlog of the start, so one thread can carry this load.
+
+| p99, ms | Seed 1 (the test) | Seed 2 | Seed 3 | Seed 4 | Seed 5 |
+|---|---|---|---|---|---|
+| Second 12 | **954** | 1,325 | 1,418 | 2,152 | 1,917 |
+| Second 12, control | 258 | 775 | 804 | 2,066 | 1,105 |
+| Second 16 of a longer run | 568 | 1,872 | 1,649 | Not run | 2,065 |
+| Second 16, control | 273 | 348 | 251 | Not run | 854 |
+
+The load must be between 90% and 100% of one thread, so the control drains slowly, and only seed 1 is under the test's 500 ms by second 12. With seed 4 the backlog precedes the division.
+**Repeat the control before judging a fix by this test.** With 170 µs and a slower ramp, seed 1 had 483 ms against 257. With 8 shards, 2,000 a second and commits of 20 ms, the p99 only rose from about 100 to between 219 and 265 ms.
+
+With 200 µs even the control kept a p99 of about 3 s, after the rate had fallen to 3,000 a second. Another shard changed its leader four times in about 4 s: to even out the load,
+and back because the new leader had a backlog and a cold JVM. That was not investigated. The test and its control each have one hand-over.
+
+## Pooling a key if 4% of its attempts are shared
+
+`SHARED_ATTEMPT_SHARE` was changed in the simulator only. Each figure is one run with seed 1.
+
+| | 25% | 4% |
+|---|---|---|
+| Dispatch at 30,000 a second, commits of 15 ms: p99 in seconds 4 and 6, ms | 113, 107 | 103, 103 |
+| In second 5, in which all busy keys change | 152 | 148 |
+| Its pooled keys at the end | 72 | 93 |
+| Zipf transfers at 100,000 a second, commits of 5 ms: p99 in second 4, ms | 34 | 34 |
+| In second 2, when the rate rises tenfold | 125 | 171 |
+| Lost majority with the pool, 30,000 a second for 4 s: tasks that need a lost shard | 29.5% | 32.5% |
+| The others within 1 s | 96.3% | 98.2% |
+| Lost majority in `ContentionTest`: the same two shares | 26.6%, 100% | 26.6%, 100% |
+| The load of `PoolDivisionTest`: p99 in second 12, ms | 1,098 | 2,076 |
+
+The last row is from runs of 16 s, in which the load continues after second 12. The larger outage had `--pattern task --servers 7 --commit-ms 7 --concurrency 30`.
+
+The change meets the same contention targets, and a lost pool stops a tenth more tasks. **It does not cure divided pools under Zipf transfers,** although it did for dispatch. It is not committed.
 
 ## What failed
 

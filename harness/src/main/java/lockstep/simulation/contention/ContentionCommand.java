@@ -189,6 +189,7 @@ public final class ContentionCommand implements Callable<Integer> {
       }
       windows.add(run.runSecond(rate, windows.size() + 1 == stallSecond));
     }
+    long usedPoolCount = run.countUsedPools();
     run.finishTransactions(outage == null ? DRAIN_TIMEOUT : RECOVERY_TIMEOUT);
     PrintWriter output = spec.commandLine().getOut();
     try {
@@ -200,6 +201,7 @@ public final class ContentionCommand implements Callable<Integer> {
       return 1;
     }
     printCosts(windows.get(windows.size() - 1), output);
+    output.println("Pools with keys: " + usedPoolCount);
     if (outage != null) {
       printOutage(outage, output);
     }

@@ -178,6 +178,11 @@ final class ContentionRun {
     return started;
   }
 
+  /** Returns the number of pools that own a key. */
+  long countUsedPools() {
+    return meter.poolsByKey.values().stream().distinct().count();
+  }
+
   void replaceHotKeys() {
     driver.replaceHotKeys();
   }
