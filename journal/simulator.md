@@ -163,3 +163,9 @@ A first fix for 2204 sent every new route back. That is simpler, but adds messag
 The first exceeds its limit in 2 of 5 other schedules without any change; the second failed in 1 of 30, and was not diagnosed.
 
 In 42148 the leader already knew that its followers were down. It could refuse to coordinate from then on, which would narrow the window, but not close it. That was not built.
+
+The model of `idleShardsShareTimersAndFrames` was wrong. It allowed 256 shards 10,240 more events than one, half an event per heartbeat, but most of that cost is fixed: the shards' heartbeats
+are presumably spread over all ticks, and each tick then sends a frame to each peer. In nine schedules, 1, 128, 256 and 384 shards caused 8,500, 16,200 to 19,000, 16,700 to 19,300 and 18,900 to 20,100 events.
+The test now applies the old ratio to 384 shards, and allows the last 256 of them only a quarter of an event per heartbeat.
+
+On c740412, 13,801 seeds passed and none failed.

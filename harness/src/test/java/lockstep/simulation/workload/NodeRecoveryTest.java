@@ -317,9 +317,11 @@ class NodeRecoveryTest {
   @Test
   void idleShardsShareTimersAndFrames() {
     // With a frame or a timer of its own, each heartbeat would cause several events.
-    int shardCount = 256;
-    long heartbeatCount = shardCount * 2L * (10 * SECOND / Timeouts.DEFAULTS.getFailureNanos());
-    assertThat(countIdleEvents(shardCount) - countIdleEvents(1)).isLessThan(heartbeatCount / 2);
+    long heartbeatsPerShard = 2L * (10 * SECOND / Timeouts.DEFAULTS.getFailureNanos());
+    long eventCount = countIdleEvents(384);
+    assertThat(eventCount - countIdleEvents(1)).isLessThan(384 * heartbeatsPerShard / 2);
+    // At 128 shards nearly every tick sends a frame to each peer, and further shards share those.
+    assertThat(eventCount - countIdleEvents(128)).isLessThan(256 * heartbeatsPerShard / 4);
   }
 
   /** Measures the first interval in which no leader moves. */
