@@ -17,7 +17,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | Transactions | [Sequencing](sequencing.md), [moving keys](key-moves.md), [routing to pools](key-routing.md), [retries in an outage](outage-retries.md), [key prediction](key-prediction.md), [turns on a full channel](turns-for-transactional-puts.md) |
 | Channels in a shard | [The state machine](channels.md), [retry delays](retry-delays.md), [delays, ordering keys and fencing](work-queue.md) |
 | Channels in a client | [One queue per channel](channel-queue.md), [takes and `alts!`](takes-end-with-an-answer.md), [deliveries and consumers](delivery-identity.md), [transducers](stateless-transducers.md), [failures on a port](port-failures.md) |
-| Client | [Sessions](client-sessions.md), [admission of handlers](client-run-queue.md), [reads after asynchronous swaps](reads-after-asynchronous-swaps.md), [a refused client](refused-client.md), [memory per holder](client-memory-holders.md) |
+| Client | [Sessions](client-sessions.md), [admission of handlers](client-run-queue.md), [saturated clients](saturated-clients.md), [the runs of 0.4.0](figures-0.4.md), [reads after asynchronous swaps](reads-after-asynchronous-swaps.md), [a refused client](refused-client.md), [memory per holder](client-memory-holders.md) |
 | Function shipping | [Bytecode](function-shipping.md), [libraries](libraries.md), [time zone and locale](caller-locale.md), [classes of stored values](stored-classes.md) |
 | Sandbox | [Stopping a function](sandbox.md), [repeatable runs](repeatable-runs.md), [allocation checks](allocation-without-the-watchdog.md) |
 | Values | [The codec](value-codec.md), [record constructors](record-constructors.md) |
@@ -50,7 +50,7 @@ and the [manual](../README.md#documentation) describes the present. An entry tha
 | The order of `close!` and the shares of memory, in [failures on a port](port-failures.md) | [One queue per channel](channel-queue.md), and [memory per holder](client-memory-holders.md) |
 | The witness of [rolled-back disks](rolled-back-disks.md) | [Restart proofs](restart-proofs.md) |
 | Returning to a history that was given up, in [forced recovery](forced-recovery.md) | [`force` is final](final-force.md) |
-| [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1, and [the figures of 0.3](figures-0.3.md) | [Performance](../docs/performance.md) |
+| [The figures](figures-0.1.md) and [the scaling](figures-0.1-scaling.md) of release 0.1, [the figures of 0.3](figures-0.3.md), and [those from the development of 0.4](figures-before-0.4.md) | [Performance](../docs/performance.md) |
 
 ## Single bugs
 

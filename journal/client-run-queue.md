@@ -61,6 +61,7 @@ One server on 4 cores, and the producers and one worker process on 4 more:
 | Chosen thread limit, with later servers | | 71,700 | 46 | 49 |
 
 In its one blocking run the chosen limit has the ratio of client to server time that no limit has. Its gain is therefore shown only by the test program.
+[Later runs](saturated-clients.md) restored the first version for platform threads.
 
 ## What gained nothing
 

@@ -50,7 +50,7 @@ The simulator's test of the short turns first passed without them: the model cha
 ## Next
 
 - **60,000 a second** is limited by the clients: 176 to 190 µs on 12 cores in three runs, and 210 and 226 in the two last, which had 1% and 6% steal and reached only 49,200 and 47,300 a second.
-  The runs had different hosts and commits, so a regression in the client is not excluded; the limit on handler threads changed in between.
+  The runs had different hosts and commits, so a regression in the client is not excluded; the limit on handler threads changed in between. [Later runs](saturated-clients.md) compared the limits.
 - **A survivor that has never led a channel** still compiles that code during the failover. A kill whose successor had led the channel before had a latest task of 259 ms, against 600 to 900.
 - Loading all classes at the start was not tried. It might also spare the survivors the burst of compilation that they show when a peer returns.
 

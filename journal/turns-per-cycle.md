@@ -100,3 +100,4 @@ What remains is per task and per packet: each client has too few messages to sha
 - One Raft message per peer for all shards. They share a frame, and decoding them is under 1% of the profile.
 
 The commit "Lengthen the cycles of a server with many clients" has the longer cycles, and the next one reverts it: they add latency, and were not run through a failover.
+[Later runs](saturated-clients.md) took them through a failover, and did not restore them.
