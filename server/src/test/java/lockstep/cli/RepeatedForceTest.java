@@ -107,6 +107,8 @@ class RepeatedForceTest {
       assertThat(counters.join()).isEqualTo(List.of(0L));
 
       cluster.kill(1);
+      // Until node 2 steps down, force finds nothing to do.
+      RolledBackDiskTest.awaitStatusText(cluster, "no majority");
       cluster.restart(1);
       RolledBackDiskTest.forceLeader(cluster);
       client.call("increment-counters!");
