@@ -61,6 +61,10 @@ Reads are free up to the count of values that were put since the last one. Other
 `bench topic --subscriptions 0 --stopped 3 --in-flight 8192` on three servers of 2 cores caught up at 230,000, 344,000 and 294,000/s, against 354,000, 394,000 and 398,000/s unpaced.
 That is one run each on a busy machine, and their rates of puts differed about as much. With only 2 cores for the clients, a paced run got 175,000 and 265,000/s.
 
+**Pacing has not removed the late tasks.** With five servers of 4 cores and all clients on 12, two full runs caught up at 445,000 to 514,000/s, and made 3,344 and 3,355 dispatch tasks late, by at most 0.8 s.
+In the second, the kill and the rebuild made none late. Its late tasks waited for their put: the p99 of puts was 408 ms, against 66 ms for reads and 50 ms for the counter. The producers share their JVM and its two I/O threads with the
+subscribers. In two shorter runs those threads ran 32% to 63% of the time, and in one the longest collection took 53 ms. So the likely cause is that process's wait for a core, which no server sees. A run with the subscribers on cores of their own was not made.
+
 ## A lost block
 
 `drop-lost-blocks` logs an ordinary `Trim`, so the gap is reported like that of `:max-bytes`. It is a command of its own, because an operator who forces one shard should not also delete values of another.
