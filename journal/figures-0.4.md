@@ -45,6 +45,7 @@ The steady figures of `simulate contention` are those of second 5. In second 2, 
 | The same, 64,000 | 74,973 | 229; 5,341; 11,076 | 121, 76 | 0.03 |
 | Lost majority of one shard without moved keys | 29,988 | 36; 13,042; 15,335 | 390, 409 | 0.04 |
 | The same with `--nodes 10 --lose-pool`: two shards, 217 moved keys, needed by 33% of the tasks | 20,274 | 26,477; 33,161; 35,652 | 638, 510 | 6.02 |
+| The same, 120 moved keys | 20,823 | 5,931; 19,530; 30,278 | 636, 585 | 1.19 |
 | Without events | 30,003 | 13; 20; 34 | 195, 225 | 0.29 |
 | | 29,997 | 12; 17; 28 | 203, 229 | 0.05 |
 | With `--publish captured` | 29,997 | 14; 21; 33 | 211, 216 | 0.05 |
@@ -57,7 +58,8 @@ The steady figures of `simulate contention` are those of second 5. In second 2, 
 | Catch-up of subscriptions | 30,001 | 23; 627; 1,835 | 316, 276 | 1.25 |
 
 With `--lose-pool` on seven servers, `bench` refused the fault: each majority of that pool was also one of the channel's or the counter's shard.
-In the run on ten servers all 900,000 tasks were late, also those of the 2 s before the fault.
+In the first run on ten servers all 900,000 tasks were late, also those of the 2 s before the fault; in the second, 791,315.
+At their CPU time per task, 30,000 tasks a second need more than the 32 cores. So these runs miss the target, but do not show whether the lost pool is the cause.
 
 | Peers, per second | Lockstep | Peer |
 |---|---|---|
