@@ -59,6 +59,8 @@ The steady figures of `simulate contention` are those of second 5. In second 2, 
 
 With `--lose-pool` on seven servers, `bench` refused the fault: each majority of that pool was also one of the channel's or the counter's shard.
 In the first run on ten servers all 900,000 tasks were late, also those of the 2 s before the fault; in the second, 791,315.
+A third run, of 7b94829a with `--warmup-s 75 --lose-majority-at 8`, had 6% steal and was calm before the fault. Of the tasks that needed no lost shard, 47% were timely. The median rose to 1.5 s in the first 2 s of the outage,
+when dependent tasks hold the handlers, and then fell by only 0.1 s a second.
 At their CPU time per task, 30,000 tasks a second need more than the 32 cores. So these runs miss the target, but do not show whether the lost pool is the cause.
 
 | Peers, per second | Lockstep | Peer |

@@ -168,4 +168,4 @@ The model of `idleShardsShareTimersAndFrames` was wrong. It allowed 256 shards 1
 are presumably spread over all ticks, and each tick then sends a frame to each peer. In nine schedules, 1, 128, 256 and 384 shards caused 8,500, 16,200 to 19,000, 16,700 to 19,300 and 18,900 to 20,100 events.
 The test now applies the old ratio to 384 shards, and allows the last 256 of them only a quarter of an event per heartbeat.
 
-On c740412, 13,801 seeds passed and none failed.
+On c740412, 13,801 seeds passed and none failed; on 7b94829, 3,244.

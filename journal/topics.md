@@ -63,7 +63,7 @@ That is one run each on a busy machine, and their rates of puts differed about a
 
 **Pacing has not removed the late tasks.** With five servers of 4 cores and all clients on 12, two full runs caught up at 445,000 to 514,000/s, and made 3,344 and 3,355 dispatch tasks late, by at most 0.8 s.
 In the second, the kill and the rebuild made none late. Its late tasks waited for their put: the p99 of puts was 408 ms, against 66 ms for reads and 50 ms for the counter. The producers share their JVM and its two I/O threads with the
-subscribers. In two shorter runs those threads ran 32% to 63% of the time, and in one the longest collection took 53 ms. So the likely cause is that process's wait for a core, which no server sees. A run with the subscribers on cores of their own was not made.
+subscribers. In two shorter runs those threads ran 32% to 63% of the time, and in one the longest collection took 53 ms. So the likely cause is that process's wait for a core, which no server sees. With 17 cores for the clients and 3 for each server, one run with 7.5% steal had 393 late tasks, and no put took over 640 ms. A run with the subscribers in a process of their own was not made.
 
 ## A lost block
 
