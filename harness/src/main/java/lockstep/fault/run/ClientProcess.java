@@ -177,6 +177,9 @@ public final class ClientProcess implements AutoCloseable {
   @Override
   public void close() {
     isKilled = true;
-    process.destroyForcibly().onExit().join();
+    // For a process that has ended, onExit waits for any other that has reused its id.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 }
