@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>lockstep</groupId>
   <artifactId>lockstep-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Lockstep</name>
   <description>Clojure atoms, refs and channels that keep their meaning across machines.</description>

@@ -68,7 +68,7 @@ spec:
                 matchLabels: {app: lockstep}
       containers:
         - name: server
-          image: lockstep:0.4.0
+          image: lockstep:0.5.0
           command: [lockstep-pod, server]
           env:
             - name: POD_NAME
@@ -144,7 +144,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: init
-          image: lockstep:0.4.0
+          image: lockstep:0.5.0
           args:
             - init
             - --servers=lockstep-0.lockstep:7400,lockstep-1.lockstep:7400,lockstep-2.lockstep:7400

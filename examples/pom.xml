@@ -4,7 +4,7 @@
   <parent>
     <groupId>lockstep</groupId>
     <artifactId>lockstep-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>lockstep-examples</artifactId>
   <description>The dispatch application.</description>

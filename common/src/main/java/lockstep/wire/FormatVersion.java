@@ -33,8 +33,11 @@ package lockstep.wire;
  */
 public final class FormatVersion {
 
+  /** The version of release 0.5. Each record or rule that 0.4 lacks is used from it on. */
+  public static final int VERSION_5 = 5;
+
   /** The versions that this release speaks and writes. The cluster's version selects one. */
-  public static final VersionRange SUPPORTED = new VersionRange(4, 4);
+  public static final VersionRange SUPPORTED = new VersionRange(4, 5);
 
   private static final int OLDEST_READABLE = 1;
 
@@ -42,7 +45,7 @@ public final class FormatVersion {
 
   /** Returns the name of this release, as in pom.xml. */
   public static String getRelease() {
-    return "0.4.0";
+    return "0.5.0";
   }
 
   public static boolean isReadable(int version) {
