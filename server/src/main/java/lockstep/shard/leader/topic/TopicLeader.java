@@ -9,7 +9,6 @@ import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
-import lockstep.shard.TopicContext;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.leader.session.RunningRequest;
@@ -24,7 +23,7 @@ import lockstep.shard.topic.TopicLayout;
 import lockstep.shard.topic.TopicTable;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the operations of clients on topics, stamps new values, and deletes old ones. */
+/** Runs the operations of clients on topics, and stamps new values. */
 public final class TopicLeader {
   private static final int MAX_SUBSCRIPTIONS = 64;
 
@@ -44,6 +43,7 @@ public final class TopicLeader {
   private final TopicLayout layout;
   private final Feeder feeder;
   private final IdleWindows idleWindows;
+  private final TopicTrimmer trimmer;
   private long tickCount;
 
   public TopicLeader(Term term, TopicTable table, ChannelTable channelTable, TopicLayout layout) {
@@ -53,6 +53,7 @@ public final class TopicLeader {
     this.layout = layout;
     feeder = new Feeder(term, table);
     idleWindows = new IdleWindows(term, table, channelTable, feeder);
+    trimmer = new TopicTrimmer(term, table);
   }
 
   /** Returns whether {@code operation} needs {@link #tryRunOperation}. */
@@ -283,21 +284,7 @@ public final class TopicLeader {
       return;
     }
     stampValues();
-    TopicContext context = term.context.getTopicContext();
-    boolean evictsSegments = context.findPressure(term.shard) != null;
-    for (Partition partition : table.getPartitions()) {
-      boolean needsRoom = term.quotas.isNearlyFull(partition.getName());
-      long offset =
-          partition.findRetainedOffset(context.currentTimeMillis(), evictsSegments || needsRoom);
-      if (needsRoom && offset == partition.getStartOffset()) {
-        // A small quota can be filled by the tails alone.
-        offset = partition.findRetainedOffset(Long.MAX_VALUE, /* evictsSegment= */ true);
-      }
-      if (offset > partition.getStartOffset()) {
-        term.appendCommand(
-            new Command.ChangeTopic(new TopicCommand.Trim(partition.getName(), offset)));
-      }
-    }
+    trimmer.trimPartitions();
     idleWindows.checkAllWindows();
     feeder.checkAllFeeds();
   }
