@@ -76,12 +76,9 @@ final class DevCommand implements Callable<Integer> {
     if (usesTls) {
       options.enableTls();
     }
-    if (layoutOptions.backupFile != null) {
-      options.setBackup(BackupFile.verify(layoutOptions.backupFile));
-    }
     properties.forEach(options::setProperty);
     // The cluster's shutdown hook stops the servers on SIGTERM or SIGINT.
-    try (LocalCluster cluster = LocalCluster.start(options)) {
+    try (LocalCluster cluster = startCluster(options)) {
       System.err.println("Logs are in " + directory + "/node-*.log. Press Ctrl-C to stop.");
       Address httpAddress = cluster.findHttpAddress(0);
       if (httpAddress != null && cluster.getCredentialFile(CredentialRole.NODE) == null) {
@@ -93,6 +90,12 @@ final class DevCommand implements Callable<Integer> {
         Thread.sleep(MONITOR_INTERVAL_MILLIS);
         reportExitedServers(cluster, reportedNodes);
       }
+    }
+  }
+
+  private LocalCluster startCluster(LocalClusterOptions options) throws IOException {
+    try (BackupFile backup = layoutOptions.openBackup()) {
+      return LocalCluster.start(backup == null ? options : options.setBackup(backup));
     }
   }
 

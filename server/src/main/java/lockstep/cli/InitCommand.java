@@ -28,13 +28,14 @@ final class InitCommand extends AdminCommand {
   @Override
   void execute(ClusterAdmin admin, PrintWriter output) throws IOException {
     ClusterLayout layout = layoutOptions.createLayout();
-    BackupFile backup =
-        layoutOptions.backupFile == null ? null : BackupFile.verify(layoutOptions.backupFile);
-    admin.awaitSeedsListening();
-    ClusterDescriptor descriptor =
-        backup == null
-            ? admin.createCluster(layout)
-            : ClusterRestore.restoreCluster(admin, backup, layout);
+    ClusterDescriptor descriptor;
+    try (BackupFile backup = layoutOptions.openBackup()) {
+      admin.awaitSeedsListening();
+      descriptor =
+          backup == null
+              ? admin.createCluster(layout)
+              : ClusterRestore.restoreCluster(admin, backup, layout);
+    }
     admin.awaitStatus(
         "a leader on every shard (the servers must reach each other at the listed addresses)",
         LEADER_TIMEOUT,

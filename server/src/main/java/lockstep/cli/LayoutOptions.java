@@ -1,7 +1,9 @@
 package lockstep.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import lockstep.admin.client.ClusterLayout;
+import lockstep.recovery.BackupFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,6 +29,11 @@ final class LayoutOptions {
       paramLabel = "FILE",
       description = "Create the cluster from a backup.")
   @Nullable Path backupFile;
+
+  /** Verifies and returns the file of {@code --restore}, or returns null without that option. */
+  @Nullable BackupFile openBackup() throws IOException {
+    return backupFile == null ? null : BackupFile.verify(backupFile);
+  }
 
   ClusterLayout createLayout() {
     return new ClusterLayout(shardCount, replicaCount);

@@ -1,6 +1,7 @@
 package lockstep.recovery;
 
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,18 +29,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link BackupArchive} whose content has been verified.
+ * A {@link BackupArchive} whose content has been verified. It stays open, so that every read is of
+ * the verified file, even if a later backup takes its name.
  *
  * @param fingerprint a hash of the manifest, which names the cluster and the time
  * @param version the highest format version of any shard
  */
 public record BackupFile(
-    Path path,
+    ZipFile archive,
     int shardCount,
     int fingerprint,
     int version,
     BackupResolver resolver,
-    List<Long> heapBytesByShard) {
+    List<Long> heapBytesByShard)
+    implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
 
   private interface EntryParser<T> {
@@ -48,10 +51,34 @@ public record BackupFile(
 
   /** Checks every checksum of the backup at {@code path}, and that every shard can be loaded. */
   public static BackupFile verify(Path path) throws IOException {
+    ZipFile archive;
+    try {
+      archive = new ZipFile(path.toFile());
+    } catch (IOException failure) {
+      throw explainFailure(path.toString(), failure);
+    }
+    try {
+      return verifyArchive(archive);
+    } catch (IOException | RuntimeException | Error failure) {
+      archive.close();
+      throw failure;
+    }
+  }
+
+  public String getPath() {
+    return archive.getName();
+  }
+
+  @Override
+  public void close() throws IOException {
+    archive.close();
+  }
+
+  private static BackupFile verifyArchive(ZipFile archive) throws IOException {
     Properties manifest = new Properties();
     int shardCount =
         readEntry(
-            path,
+            archive,
             BackupArchive.MANIFEST_ENTRY,
             input -> {
               manifest.load(input);
@@ -62,21 +89,21 @@ public record BackupFile(
     int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
-      ShardState state = readState(path, shard, shardCount, BackupFile::ignoreBlocks);
+      ShardState state = readState(archive, shard, shardCount, BackupFile::ignoreBlocks);
       version = Math.max(version, state.version);
       resolver.addOutboxes(state);
       heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
       progress.countShard();
     }
     resolver.collectMovedKeys(
-        shard -> readState(path, shard, shardCount, BackupFile::ignoreBlocks));
+        shard -> readState(archive, shard, shardCount, BackupFile::ignoreBlocks));
     LOGGER.info(
         "{} holds cluster {} as of {}",
-        path,
+        archive.getName(),
         manifest.getProperty("cluster-id"),
         manifest.getProperty("time"));
     return new BackupFile(
-        path, shardCount, manifest.hashCode(), version, resolver, heapBytesByShard);
+        archive, shardCount, manifest.hashCode(), version, resolver, heapBytesByShard);
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {
@@ -112,14 +139,17 @@ public record BackupFile(
   /** Passes the state to {@code visitor}, and the blocks of its topics to the result. */
   ShardState readState(int shard, Function<ShardState, Consumer<List<byte[]>>> visitor)
       throws IOException {
-    return readState(path, shard, shardCount, visitor);
+    return readState(archive, shard, shardCount, visitor);
   }
 
   private static ShardState readState(
-      Path path, int shard, int shardCount, Function<ShardState, Consumer<List<byte[]>>> visitor)
+      ZipFile archive,
+      int shard,
+      int shardCount,
+      Function<ShardState, Consumer<List<byte[]>>> visitor)
       throws IOException {
     return readEntry(
-        path,
+        archive,
         BackupArchive.getEntryName(shard),
         input -> {
           ShardState state = ShardStateMachineFactory.readState(shard, shardCount, input);
@@ -128,27 +158,44 @@ public record BackupFile(
         });
   }
 
-  /** Checks the entry's checksum, which {@link ZipFile} does not, before it parses any byte. */
-  private static <T> T readEntry(Path path, String name, EntryParser<T> parser) throws IOException {
-    try (ZipFile archive = new ZipFile(path.toFile())) {
+  /**
+   * Checks the entry's checksum, which {@link ZipFile} does not, before it parses any byte. It also
+   * checks the bytes that it has parsed, because the file can be overwritten in between.
+   */
+  private static <T> T readEntry(ZipFile archive, String name, EntryParser<T> parser)
+      throws IOException {
+    try {
       ZipEntry entry = archive.getEntry(name);
       if (entry == null) {
         throw new IOException("its entry " + name + " is missing");
       }
-      CRC32 checksum = new CRC32();
-      new CheckedInputStream(archive.getInputStream(entry), checksum)
-          .transferTo(OutputStream.nullOutputStream());
-      if (checksum.getValue() != entry.getCrc()) {
-        throw new IOException("its entry " + name + " fails its checksum");
-      }
-      return parser.parse(new BufferedInputStream(archive.getInputStream(entry)));
-    } catch (NoSuchFileException missing) {
-      throw new IOException("the backup " + path + " does not exist", missing);
-    } catch (ZipException | EOFException damage) {
-      throw new IOException(
-          path + " is truncated, damaged or not a backup (" + damage.getMessage() + ")", damage);
+      parseAndCheck(archive, entry, InputStream::read);
+      return parseAndCheck(archive, entry, parser);
     } catch (IOException | MalformedDataException | IllegalArgumentException failure) {
-      throw new IOException("cannot use the backup " + path + ": " + failure.getMessage(), failure);
+      throw explainFailure(archive.getName(), failure);
     }
+  }
+
+  private static <T> T parseAndCheck(ZipFile archive, ZipEntry entry, EntryParser<T> parser)
+      throws IOException {
+    CRC32 checksum = new CRC32();
+    try (InputStream input = new CheckedInputStream(archive.getInputStream(entry), checksum)) {
+      T result = parser.parse(new BufferedInputStream(input));
+      input.transferTo(OutputStream.nullOutputStream());
+      if (checksum.getValue() != entry.getCrc()) {
+        throw new IOException("its entry " + entry.getName() + " fails its checksum");
+      }
+      return result;
+    }
+  }
+
+  private static IOException explainFailure(String path, Exception failure) {
+    if (failure instanceof NoSuchFileException) {
+      return new IOException("the backup " + path + " does not exist", failure);
+    } else if (failure instanceof ZipException || failure instanceof EOFException) {
+      return new IOException(
+          path + " is truncated, damaged or not a backup (" + failure.getMessage() + ")", failure);
+    }
+    return new IOException("cannot use the backup " + path + ": " + failure.getMessage(), failure);
   }
 }

@@ -7,7 +7,6 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,16 +65,10 @@ public final class BackupObjects implements SnapshotSource {
   }
 
   private static BackupObjects open(Path path) throws IOException {
-    FileTime startTime = Files.exists(path) ? Files.getLastModifiedTime(path) : null;
-    BackupFile backup = BackupFile.verify(path);
     BackupObjects objects = new BackupObjects();
-    try {
+    try (BackupFile backup = BackupFile.verify(path)) {
       for (int shard = 0; shard < backup.shardCount(); shard++) {
         objects.addShard(backup.readResolvedState(shard).objects);
-      }
-      // Each shard opens the file again.
-      if (!Files.getLastModifiedTime(path).equals(startTime)) {
-        throw new IOException("the backup " + path + " was replaced while it was being read");
       }
       return objects;
     } catch (IOException | RuntimeException | Error failure) {

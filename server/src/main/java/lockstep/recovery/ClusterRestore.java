@@ -50,7 +50,7 @@ public final class ClusterRestore {
       if (clusterId == deriveClusterId(clusterId, backup)) {
         LOGGER.warn(
             "The servers were already restored from {}, and keep their writes since then",
-            backup.path());
+            backup.getPath());
         return admin.createCluster(layout);
       }
     }

@@ -139,7 +139,7 @@ class BackupCommandTest {
     BackupFile backup = BackupFile.verify(writeSampleBackup());
     BackupFile newerBackup =
         new BackupFile(
-            backup.path(),
+            backup.archive(),
             backup.shardCount(),
             backup.fingerprint(),
             Integer.MAX_VALUE,

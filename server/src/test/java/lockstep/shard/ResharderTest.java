@@ -36,6 +36,7 @@ import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random states must behave alike before and after a change of the shard count. */
 class ResharderTest {
@@ -79,6 +80,47 @@ class ResharderTest {
       assertThat(getStatistics(merged, NAMES.get(index)).oldestAgeMillis())
           .isGreaterThanOrEqualTo(agesMillis.get(index));
     }
+  }
+
+  /** The last range of a shard that an earlier release has merged need not be its latest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void arrivalAfterTheLastClockReadingEndsNoDelayOfAnotherShard(boolean isLastRange)
+      throws IOException {
+    List<ShardState> states = List.of(new ShardState(0, 2), new ShardState(1, 2));
+    List<ObjectName> names = new ArrayList<>();
+    for (ShardState state : states) {
+      ObjectName name =
+          NAMES.stream().filter(next -> next.getShard(2) == state.shard).findFirst().orElseThrow();
+      names.add(name);
+      new Command.OpenSession(NONCE).applyTo(state);
+      ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 2);
+      runOperation(state, new Operation.CreateChannel(name, buffer, TimeToLive.UNLIMITED));
+    }
+    byte[] delayed = new Envelope(50_000, null, null).wrapValue(encode("delayed"));
+    runOperation(states.get(0), new Operation.Put(names.get(0), delayed));
+    advanceClock(states.get(0), 0);
+    ShardState idle = states.get(1);
+    new Command.RecordArrival(idle.channels.getLastId() + 1, 3_600_000).applyTo(idle);
+    runOperation(idle, new Operation.Put(names.get(1), encode("recent")));
+    if (!isLastRange) {
+      new Command.RecordArrival(idle.channels.getLastId() + 1, 0).applyTo(idle);
+    }
+    BackupResolver.resolveStates(states);
+
+    ShardState merged = reshard(states, 1).get(0);
+    new Command.OpenSession(NONCE).applyTo(merged);
+    // A new leader starts its clock at the later of these.
+    long startMillis =
+        Math.max(
+            merged.channels.delays.getClockMillis(),
+            merged.channels.arrivalTimes.getLastStartMillis());
+    Operation.Poll poll = new Operation.Poll(names.get(0));
+
+    new Command.AdvanceClock(startMillis + 49_999, 1).applyTo(merged);
+    assertThat(runOperation(merged, poll)).isNotInstanceOf(Result.Taken.class);
+    new Command.AdvanceClock(startMillis + 50_001, 1).applyTo(merged);
+    assertThat(runOperation(merged, poll)).isInstanceOf(Result.Taken.class);
   }
 
   @Test

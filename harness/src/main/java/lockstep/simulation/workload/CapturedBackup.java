@@ -68,7 +68,9 @@ public final class CapturedBackup {
             archive.write(snapshots.get(shard));
           }
         }
-        action.accept(BackupFile.verify(path));
+        try (BackupFile backup = BackupFile.verify(path)) {
+          action.accept(backup);
+        }
       } finally {
         Files.delete(path);
       }

@@ -43,6 +43,13 @@ public final class ArrivalTimes {
     return ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).startMillis();
   }
 
+  /**
+   * Returns the shard's latest logged time: an arrival can follow the reading {@code clockMillis}.
+   */
+  public long getLatestMillis(long clockMillis) {
+    return Math.max(clockMillis, getLastStartMillis());
+  }
+
   /** Both arguments must be at least those of the previous call. */
   public void startRange(long firstId, long nowMillis) {
     ranges.add(new Range(firstId, nowMillis, nowMillis + RESOLUTION_MILLIS));

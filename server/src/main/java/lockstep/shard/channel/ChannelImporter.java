@@ -37,7 +37,8 @@ public final class ChannelImporter {
     this.sourceIds = sourceIds;
     firstId = target.lastId + 1;
     target.lastId += sourceIds.length;
-    shiftMillis = START_MILLIS - source.delays.getClockMillis();
+    shiftMillis =
+        START_MILLIS - source.arrivalTimes.getLatestMillis(source.delays.getClockMillis());
     target.delays.setClockMillis(START_MILLIS);
     importArrivalTimes();
   }
@@ -71,10 +72,11 @@ public final class ChannelImporter {
     for (ArrivalTimes.Range range : source.arrivalTimes.copyRanges()) {
       long id = mapId(range.firstId());
       if (id <= target.lastId) {
+        // A start after the target's clock would advance it, and shorten every delay of the target.
+        long startMillis = Math.min(range.startMillis() + shiftMillis, START_MILLIS);
+        long lengthMillis = range.endMillis() - range.startMillis();
         rangesByFirstId.put(
-            id,
-            new ArrivalTimes.Range(
-                id, range.startMillis() + shiftMillis, range.endMillis() + shiftMillis));
+            id, new ArrivalTimes.Range(id, startMillis, startMillis + lengthMillis));
       }
     }
     target.arrivalTimes.restoreRanges(rangesByFirstId.values().stream().toList());

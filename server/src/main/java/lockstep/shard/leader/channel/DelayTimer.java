@@ -48,7 +48,7 @@ public final class DelayTimer {
     outageDelays = new OutageDelays(term, schedule);
     arrivalTimes = channelTable.arrivalTimes;
     lastArrivalId = arrivalTimes.isEmpty() ? 0 : channelTable.getLastId();
-    startMillis = Math.max(schedule.getClockMillis(), arrivalTimes.getLastStartMillis());
+    startMillis = arrivalTimes.getLatestMillis(schedule.getClockMillis());
     startNanos = term.context.nanoTime();
     term.timers.schedulePeriodically(
         BACKLOG_STEP_NANOS,
