@@ -221,7 +221,7 @@ class FormatFixtureTest {
     int truncatedChecksum = (int) checksum.getValue();
     writer.writeFixedLong(truncatedChecksum);
     Files.write(node.resolve("node.meta"), writer.toByteArray());
-    String message = "node.meta has format version 5, and this release reads versions 1 to 4";
+    String message = "node.meta has format version 6, and this release reads versions 1 to 5";
     runCommand("adopt", node).assertFailure(1, message);
     assertThatThrownBy(
             () -> LocalCluster.start(new LocalClusterOptions(directory).setInProcess(true)))

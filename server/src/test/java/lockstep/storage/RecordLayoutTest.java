@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares the declarations from which {@link Codec#of} derives the stored bytes with the released
- * ones. It covers the records that no fixture contains, and an exchange of two components of one
- * type. A new record or enum constant passes. After a rename, edit the name in the file.
+ * Compares the declarations from which {@link Codec#of} derives stored bytes and messages with the
+ * released ones. It covers the records that no fixture contains, and an exchange of two components
+ * of one type. A new record or enum constant passes. After a rename, edit the name in the file.
  */
 class RecordLayoutTest {
-  private static final Path RELEASED_LAYOUTS = Path.of("src/test/resources/format-4-layouts.txt");
+  private static final int RELEASED_VERSION = 4;
   private static final List<Path> CLASS_DIRECTORIES =
       List.of(Path.of("target/classes"), Path.of("../common/target/classes"));
 
@@ -44,14 +44,29 @@ class RecordLayoutTest {
           """,
           Pattern.COMMENTS);
 
+  /** All other classes of the current format, whose codec fields read and write messages. */
+  private static final Pattern SENDING_CLASS =
+      Pattern.compile(
+          "(?!(" + STORING_CLASS + ")$) lockstep\\.(?!shard\\.legacy).*", Pattern.COMMENTS);
+
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final SortedSet<String> layouts = new TreeSet<>();
 
   @Test
   void releasedRecordsKeepTheirLayouts() throws Exception {
-    for (String className : listStoringClasses()) {
-      Class<?> storingClass = Class.forName(className, false, getClass().getClassLoader());
-      for (Field field : storingClass.getDeclaredFields()) {
+    checkLayouts(STORING_CLASS, "src/test/resources/format-%d-layouts.txt");
+  }
+
+  /** The servers and clients of the released version take part in a rolling upgrade. */
+  @Test
+  void releasedMessagesKeepTheirLayouts() throws Exception {
+    checkLayouts(SENDING_CLASS, "src/test/resources/format-%d-message-layouts.txt");
+  }
+
+  private void checkLayouts(Pattern classNamePattern, String pathFormat) throws Exception {
+    for (String className : listClasses(classNamePattern)) {
+      Class<?> codecOwner = Class.forName(className, false, getClass().getClassLoader());
+      for (Field field : codecOwner.getDeclaredFields()) {
         if ((field.getType() == Codec.class || field.getType() == AtomicFile.class)
             && field.getGenericType() instanceof ParameterizedType codec) {
           addLayouts(codec.getActualTypeArguments()[0]);
@@ -59,17 +74,16 @@ class RecordLayoutTest {
       }
     }
     if (Boolean.getBoolean("regenerateFixture")) {
-      int version = FormatVersion.SUPPORTED.newest();
-      Files.write(RELEASED_LAYOUTS.resolveSibling("format-" + version + "-layouts.txt"), layouts);
+      Files.write(Path.of(pathFormat.formatted(FormatVersion.SUPPORTED.newest())), layouts);
     }
-    assertThat(Files.readAllLines(RELEASED_LAYOUTS))
+    assertThat(Files.readAllLines(Path.of(pathFormat.formatted(RELEASED_VERSION))))
         .isNotEmpty()
         .filteredOn(layout -> !layouts.contains(layout))
         .as("released layouts that have changed; see docs/upgrades.md#add-a-version")
         .isEmpty();
   }
 
-  private static List<String> listStoringClasses() throws IOException {
+  private static List<String> listClasses(Pattern classNamePattern) throws IOException {
     List<String> classNames = new ArrayList<>();
     for (Path directory : CLASS_DIRECTORIES) {
       try (Stream<Path> files = Files.walk(directory)) {
@@ -77,7 +91,7 @@ class RecordLayoutTest {
             .map(file -> directory.relativize(file).toString())
             .filter(name -> name.endsWith(".class"))
             .map(name -> name.substring(0, name.lastIndexOf('.')).replace('/', '.'))
-            .filter(STORING_CLASS.asMatchPredicate())
+            .filter(classNamePattern.asMatchPredicate())
             .forEach(classNames::add);
       }
     }
