@@ -2,6 +2,7 @@ package lockstep.benchmark;
 
 import java.io.IOException;
 import java.util.Locale;
+import lockstep.local.Processes;
 
 /**
  * Lets a process run for only a share of every 100 ms, as a CPU quota or a busy hypervisor does. It
@@ -28,6 +29,6 @@ final class CpuThrottle {
   /** Returns when the process runs freely. Idempotent. */
   void stop() {
     shell.destroy();
-    shell.onExit().join();
+    Processes.awaitExit(shell);
   }
 }

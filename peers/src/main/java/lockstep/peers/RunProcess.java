@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import lockstep.local.Processes;
 import lockstep.peers.run.Row;
 
 /** Runs one benchmark process, prints a line about it, and extracts its figure. */
@@ -68,8 +69,12 @@ final class RunProcess {
   /** SIGTERM lets the process stop its servers and delete their files. */
   private static void stopProcess(Process process) {
     process.destroy();
-    process.onExit().completeOnTimeout(process, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-    process.destroyForcibly().onExit().join();
+    try {
+      process.waitFor(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+    Processes.killProcess(process);
   }
 
   private static String readLastLine(Path file) throws IOException {

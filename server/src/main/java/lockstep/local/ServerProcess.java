@@ -138,14 +138,14 @@ final class ServerProcess implements ServerInstance {
     isKilled = true;
     // Process.destroy would also close the standard input, which stops the server at once.
     sendSignal("TERM");
-    process.onExit().join();
+    Processes.awaitExit(process);
     kill();
   }
 
   private void sendSignal(String signal) throws IOException {
     // The shell's built-in command, because minimal systems have no kill executable.
     ProcessBuilder sender = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid());
-    if (!process.isAlive() || sender.start().onExit().join().exitValue() != 0) {
+    if (!process.isAlive() || Processes.awaitExit(sender.start()) != 0) {
       throw new IOException("cannot send SIG" + signal + " to server process " + process.pid());
     }
   }
@@ -154,7 +154,7 @@ final class ServerProcess implements ServerInstance {
   public void kill() throws IOException {
     if (process.isAlive()) {
       isKilled = true;
-      process.destroyForcibly().onExit().join();
+      Processes.killProcess(process);
     }
     // The file may already belong to a server that was started by hand.
     if (Files.exists(pidFile) && Files.readString(pidFile).strip().equals("" + process.pid())) {

@@ -15,6 +15,7 @@ import lockstep.admin.client.Polling;
 import lockstep.local.JavaExecutable;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
+import lockstep.local.Processes;
 import lockstep.transport.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class DevCommandTest {
   void stopCommands() {
     for (Process command : commands) {
       command.destroy();
-      command.onExit().join();
+      Processes.awaitExit(command);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lockstep.admin.client.Polling;
+import lockstep.local.Processes;
 
 /** One page in a headless Chromium, controlled through the DevTools protocol. */
 final class Browser implements AutoCloseable, WebSocket.Listener {
@@ -160,6 +161,6 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     List<ProcessHandle> children = process.descendants().toList();
     process.destroyForcibly();
     children.forEach(ProcessHandle::destroyForcibly);
-    process.onExit().join();
+    Processes.awaitExit(process);
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import lockstep.local.JavaExecutable;
+import lockstep.local.Processes;
 import lockstep.transport.Address;
 
 /**
@@ -51,6 +52,6 @@ public final class DelayProxyProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    Processes.killProcess(process);
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import lockstep.benchmark.workload.Machines;
 import lockstep.benchmark.workload.RunContext;
 import lockstep.local.JavaExecutable;
+import lockstep.local.Processes;
 
 /** This machine's worker processes and their logs. */
 final class WorkerProcesses implements AutoCloseable {
@@ -146,6 +147,6 @@ final class WorkerProcesses implements AutoCloseable {
 
   @Override
   public void close() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    processes.forEach(Processes::killProcess);
   }
 }

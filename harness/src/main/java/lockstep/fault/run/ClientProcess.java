@@ -21,6 +21,7 @@ import lockstep.fault.client.ClientMain;
 import lockstep.fault.client.RecordStream;
 import lockstep.local.JavaExecutable;
 import lockstep.local.LocalCluster;
+import lockstep.local.Processes;
 
 /** A running {@link ClientMain}. Not thread-safe. */
 public final class ClientProcess implements AutoCloseable {
@@ -177,9 +178,6 @@ public final class ClientProcess implements AutoCloseable {
   @Override
   public void close() {
     isKilled = true;
-    // For a process that has ended, onExit waits for any other that has reused its id.
-    if (process.isAlive()) {
-      process.destroyForcibly().onExit().join();
-    }
+    Processes.killProcess(process);
   }
 }

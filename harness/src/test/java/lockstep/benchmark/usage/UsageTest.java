@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.local.Processes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -26,7 +27,7 @@ class UsageTest {
       echoBytes(echo, 100);
       meter.sample();
     } finally {
-      echo.destroyForcibly().onExit().join();
+      Processes.killProcess(echo);
     }
     meter.sample();
 
