@@ -22,6 +22,9 @@ public final class QueueLimits {
   /** Size of the node's unsynced log above which inputs wait. */
   public static final long MAX_UNSYNCED_BYTES = 256L << 20;
 
+  /** Size of a log entry that one frame can still carry. No leader may close a larger one. */
+  public static final int MAX_REPLICATED_ENTRY_BYTES = Limits.MAX_FRAME_BYTES - (4 << 20);
+
   private QueueLimits() {}
 
   /** Throws if two limits contradict each other. A server calls it at its start. */

@@ -11,8 +11,9 @@ import lockstep.shard.routing.KeyTable;
  * What a {@link ShardLeader} may do to the outside world.
  *
  * <p>Outputs leave in the order of the calls. Each is held until every command applied up to the
- * end of the current input has committed and a majority has confirmed the leader since that input
- * arrived. Outputs that are still held when the term ends are dropped.
+ * end of the current input, or up to the next {@link #closeEntry}, has committed and a majority has
+ * confirmed the leader since that input arrived. Outputs that are still held when the term ends are
+ * dropped.
  */
 public interface LeaderContext {
   /** Returns the time of the current input, for timeouts only. */
@@ -26,6 +27,9 @@ public interface LeaderContext {
 
   /** Returns the index that the open entry will have. */
   long getOpenEntryIndex();
+
+  /** Proposes the open entry within the current input. No other input runs meanwhile. */
+  void closeEntry();
 
   /** Returns the index of the last entry that was closed. */
   long getLastIndex();
@@ -85,6 +89,9 @@ public interface LeaderContext {
 
   /** Returns the time that this server has spent on this shard, for hints only. */
   long getBusyNanos();
+
+  /** Returns how long the oldest input has waited that the current one, a tick, has overtaken. */
+  long getInputWaitNanos();
 
   /** Returns whether the current input has kept the thread for so long that it should end. */
   boolean isInputOverdue();

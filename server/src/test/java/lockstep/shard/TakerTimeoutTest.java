@@ -61,6 +61,14 @@ class TakerTimeoutTest {
   }
 
   @Test
+  void keepsTakerWhileItsAttachMayWaitBehindOtherInputs() {
+    holdValue(250, 5000);
+    holder.connection.close();
+    fixture.shards.get(0).inputWaitNanos = Duration.ofSeconds(2).toNanos();
+    assertRedeliveryAfter(2500, 50);
+  }
+
+  @Test
   void keepsTakerBetweenTwoHeartbeats() {
     holdValue(250, 500);
     holder.connection.freeze();

@@ -39,6 +39,8 @@ final class TestShard implements LeaderContext {
   ShardLeader leader;
   long lastIndex;
   long logBytes;
+  int maxEntryBytes;
+  long inputWaitNanos;
   long term;
 
   /** Limits the commit index that the leader sees, while it still gets inputs. */
@@ -150,6 +152,7 @@ final class TestShard implements LeaderContext {
     if (leader.getEntryBytes() > 0) {
       byte[] entry = leader.takeEntry();
       logBytes += entry.length;
+      maxEntryBytes = Math.max(maxEntryBytes, entry.length);
       if (LogFixture.IS_RECORDING) {
         LogFixture.recordEntry(index, fixture.shardCount, follower, entry);
       }
@@ -219,6 +222,16 @@ final class TestShard implements LeaderContext {
   @Override
   public long nanoTime() {
     return fixture.nowNanos;
+  }
+
+  @Override
+  public void closeEntry() {
+    replicate();
+  }
+
+  @Override
+  public long getInputWaitNanos() {
+    return inputWaitNanos;
   }
 
   @Override

@@ -22,6 +22,16 @@ record TracingLeaderContext(Scheduler scheduler, String name, LeaderContext dele
   }
 
   @Override
+  public void closeEntry() {
+    delegate.closeEntry();
+  }
+
+  @Override
+  public long getInputWaitNanos() {
+    return delegate.getInputWaitNanos();
+  }
+
+  @Override
   public long getOpenEntryIndex() {
     return delegate.getOpenEntryIndex();
   }

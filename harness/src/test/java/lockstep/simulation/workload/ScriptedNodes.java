@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
@@ -28,6 +29,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TimeToLive;
 import lockstep.recovery.ForcedRecovery;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.machine.ShardStateMachineFactory;
@@ -142,8 +144,18 @@ final class ScriptedNodes {
     /** Returns the list to which a new watch adds each count that it reports as a change. */
     List<Long> watchCount(int shard) {
       List<Long> counts = new ArrayList<>();
-      core.watch(
+      watchObject(
           getKeyName(shard),
+          value -> counts.add(Program.Value.CODEC.decode(value).version().number()),
+          () -> {
+            throw new AssertionError("the key of shard " + shard + " is absent");
+          });
+      return counts;
+    }
+
+    private void watchObject(ObjectName name, Consumer<byte[]> onChange, Runnable onAbsent) {
+      core.watch(
+          name,
           ClientCore.NO_TIMEOUT,
           new WatchHandler() {
             @Override
@@ -151,12 +163,12 @@ final class ScriptedNodes {
 
             @Override
             public void handleChange(long version, byte[] oldValue, byte[] newValue) {
-              counts.add(Program.Value.CODEC.decode(newValue).version().number());
+              onChange.accept(newValue);
             }
 
             @Override
             public void handleAbsent() {
-              throw new AssertionError("the key of shard " + shard + " is absent");
+              onAbsent.run();
             }
 
             @Override
@@ -164,7 +176,6 @@ final class ScriptedNodes {
               throw new AssertionError(failure);
             }
           });
-      return counts;
     }
 
     /** Returns the count after the increment. */
@@ -173,7 +184,10 @@ final class ScriptedNodes {
     }
 
     CompletableFuture<Long> increment(int shard, int paddingBytes) {
-      Key key = new Key(shard, getKeyName(shard), null);
+      return increment(new Key(shard, getKeyName(shard), null), paddingBytes);
+    }
+
+    CompletableFuture<Long> increment(Key key, int paddingBytes) {
       Program program =
           new Program(
               ++lastOperationId,
@@ -199,6 +213,24 @@ final class ScriptedNodes {
             }
           });
       return count;
+    }
+
+    /** Returns a future that completes when a watch reports the expiry of a new object. */
+    CompletableFuture<Void> createExpiringObject(long ttlMillis) {
+      ObjectName name = ObjectName.of("expiring");
+      Program.Step step =
+          new Program.SetTtl(name, new TimeToLive(ttlMillis), /* isCreation= */ true);
+      Call call =
+          new Call(null, Program.CODEC.encode(new Program(++lastOperationId, List.of(step), 0)));
+      core.submit(
+          new Operation.Transact(call, List.of(name), List.of(), List.of()),
+          null,
+          ClientCore.NO_TIMEOUT,
+          ResultHandler.onCompletion(() -> {}));
+      scheduler.runFor(50 * MILLISECOND);
+      CompletableFuture<Void> expiry = new CompletableFuture<>();
+      watchObject(name, value -> {}, () -> expiry.complete(null));
+      return expiry;
     }
 
     /** Returns the id of the snapshot's cut. */

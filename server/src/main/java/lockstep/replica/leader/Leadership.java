@@ -2,7 +2,6 @@ package lockstep.replica.leader;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +65,7 @@ public final class Leadership implements LeaderContext {
   private final ShardLeader shardLeader;
   private final OutputQueue outputs;
   private final GroupMaintenance maintenance;
-  private final ArrayDeque<Runnable> waitingInputs = new ArrayDeque<>();
+  private final WaitingInputs waitingInputs = new WaitingInputs();
 
   private final LinkInbox linkInbox = new LinkInbox();
   private final long term;
@@ -151,7 +150,7 @@ public final class Leadership implements LeaderContext {
       detectMissingEntry(attach.receipt());
     }
     if (mustWait()) {
-      waitingInputs.add(() -> shardLeader.handleClientMessage(client, message));
+      waitingInputs.addInput(() -> shardLeader.handleClientMessage(client, message), nanoTime());
     } else {
       shardLeader.handleClientMessage(client, message);
       finishInput();
@@ -201,8 +200,21 @@ public final class Leadership implements LeaderContext {
         && resume.pauseId() == cutPauseId) {
       endCutPause(resume);
       resumeInputs();
-    } else if (nanoTime() - lastInputNanos < MAX_LINK_WAIT_NANOS) {
-      waitingInputs.add(() -> shardLeader.handleLinkMessage(sourceShard, message));
+    } else {
+      deferLinkMessage(sourceShard, message);
+    }
+  }
+
+  /** The acknowledgement in {@code message}, if it has one, does not wait with the rest. */
+  private void deferLinkMessage(int sourceShard, LinkMessage message) {
+    if (message instanceof LinkMessage.Acknowledgement acknowledgement) {
+      LinkMessage acknowledge = new LinkMessage.Acknowledge(acknowledgement.receivedCount());
+      waitingInputs.addAcknowledgement(
+          sourceShard, () -> shardLeader.handleLinkMessage(sourceShard, acknowledge));
+    }
+    if (!(message instanceof LinkMessage.Acknowledge)
+        && nanoTime() - lastInputNanos < MAX_LINK_WAIT_NANOS) {
+      waitingInputs.addInput(() -> shardLeader.handleLinkMessage(sourceShard, message), nanoTime());
     }
   }
 
@@ -214,7 +226,7 @@ public final class Leadership implements LeaderContext {
 
   private void endCutPause(CutMessage.Resume resume) {
     cutTimer.cancel();
-    waitingInputs.addFirst(
+    waitingInputs.addResume(
         () ->
             shardLeader.handleLinkMessage(
                 ClientMessage.OpenSnapshot.SHARD, new LinkMessage.Cut(resume)));
@@ -283,14 +295,16 @@ public final class Leadership implements LeaderContext {
 
   public void handleTick() {
     maintenance.handleTick();
-    if (!mustWait()) {
+    if (mustWait()) {
+      waitingInputs.addTick(shardLeader::handleTick);
+    } else {
       step(shardLeader::handleTick);
     }
   }
 
   /** Runs {@code task} once the inputs that wait now have been handled or dropped. */
   public void runAfterWaitingInputs(Runnable task) {
-    waitingInputs.add(new Completion(task, task));
+    waitingInputs.addInput(new Completion(task, task), nanoTime());
   }
 
   public List<ObjectName> findStuckKeys(int limit) {
@@ -355,7 +369,7 @@ public final class Leadership implements LeaderContext {
 
   private void resumeInputs() {
     while (!waitingInputs.isEmpty() && !isBlocked()) {
-      waitingInputs.remove().run();
+      waitingInputs.removeFirst().run();
       finishInput();
     }
   }
@@ -369,9 +383,13 @@ public final class Leadership implements LeaderContext {
   }
 
   /** Proposes the open entry, if it has a command. */
+  @Override
   public void closeEntry() {
     if (shardLeader.getEntryBytes() > 0) {
       byte[] entry = shardLeader.takeEntry();
+      // Once in the WAL, an entry that no frame can carry would stop this server at every start.
+      Invariants.checkOrder(
+          "an entry's size", entry.length, "its limit", QueueLimits.MAX_REPLICATED_ENTRY_BYTES);
       long index = leader.propose(entry);
       state.markApplied(index);
       // A majority that accepts the entry also confirms this leader, so no round is needed.
@@ -400,12 +418,11 @@ public final class Leadership implements LeaderContext {
     checkEntryIsClosed();
     isStopped = true;
     shardLeader.stop();
-    for (Runnable input : waitingInputs) {
-      if (input instanceof Completion completion) {
+    while (!waitingInputs.isEmpty()) {
+      if (waitingInputs.removeFirst() instanceof Completion completion) {
         completion.onDropped().run();
       }
     }
-    waitingInputs.clear();
     outputs.discard();
     failPause(describeLeaderChange());
     cutTimer.cancel();
@@ -520,6 +537,11 @@ public final class Leadership implements LeaderContext {
   }
 
   @Override
+  public long getInputWaitNanos() {
+    return waitingInputs.measureWaitNanos(nanoTime());
+  }
+
+  @Override
   public boolean isInputOverdue() {
     return context.measureInputNanos() > ClientScheduler.TIME_SLICE_NANOS;
   }
@@ -554,7 +576,7 @@ public final class Leadership implements LeaderContext {
       return;
     }
     if (mustWait()) {
-      waitingInputs.add(input);
+      waitingInputs.addInput(input, nanoTime());
     } else {
       input.run();
       finishInput();

@@ -259,6 +259,7 @@ public final class ChannelChanges {
       while (!change.waiters.isEmpty()) {
         Waiter waiter = change.waiters.iterator().next();
         waiter.stop();
+        term.closeFullEntry();
         waiter.task.run();
       }
     }

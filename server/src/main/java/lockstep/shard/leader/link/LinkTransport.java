@@ -133,7 +133,12 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
     Link link = getPeer(shard).link;
     return link.isRestarting()
         || link.getOutboxSize() >= MAX_OUTBOX_COMMANDS
-        || link.getOutboxBytes() >= MAX_OUTBOX_BYTES;
+        || isOutboxFull(shard);
+  }
+
+  /** Returns whether the outbox to {@code shard} has no room for further values. */
+  public boolean isOutboxFull(int shard) {
+    return linkTable.getLink(shard).getOutboxBytes() >= MAX_OUTBOX_BYTES;
   }
 
   @Override

@@ -101,6 +101,7 @@ public final class BundleManager {
 
   public void installBundle(BundleId id, byte[] content) {
     if (!markUsed(id)) {
+      term.closeFullEntry();
       evictBundles(1, content.length);
       term.appendCommand(new Command.InstallBundle(id, content));
       markUsed(id);

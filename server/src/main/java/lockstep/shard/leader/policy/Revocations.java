@@ -55,6 +55,7 @@ public final class Revocations {
                   request.operation().channel(),
                   request.operation());
       if (denial != null) {
+        term.closeFullEntry();
         term.rejectRequest(request.session().getId(), request.sequence(), denial);
       }
     }

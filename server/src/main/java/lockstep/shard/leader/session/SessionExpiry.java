@@ -228,7 +228,9 @@ public final class SessionExpiry {
     return total.toNanos();
   }
 
+  /** The time since the oldest waiting input does not count, since an attach may be behind it. */
   private long measureSilence(LeaderSession session) {
-    return Math.min(nowNanos - session.getActivityNanos(), nowNanos - graceStartNanos);
+    return Math.min(nowNanos - session.getActivityNanos(), nowNanos - graceStartNanos)
+        - term.context.getInputWaitNanos();
   }
 }

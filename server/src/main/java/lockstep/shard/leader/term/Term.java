@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * gets those that it reads from its constructor.
  */
 public final class Term {
-  /** Bounds the size of an entry and the time that one input keeps the loop. */
+  /**
+   * The size from which an entry is full. It also bounds the time that one input keeps the loop.
+   */
   private static final int MAX_ENTRY_BYTES = 4 << 20;
 
   private static final int MAX_TASKS_PER_INPUT = 1024;
@@ -264,6 +266,7 @@ public final class Term {
   public void finishInput() {
     for (int taskCount = 0; !isPaused; taskCount++) {
       while (!urgentTasks.isEmpty()) {
+        closeFullEntry();
         urgentTasks.removeFirst().run();
       }
       if (tasks.isEmpty()) {
@@ -276,7 +279,19 @@ public final class Term {
         scheduleContinuation();
         return;
       }
+      closeFullEntry();
       tasks.removeFirst().run();
+    }
+  }
+
+  /**
+   * Closes the open entry if it is full, so that no entry grows with the number of waiters that one
+   * input resumes. The commands so far may then commit without the following ones. Closing can seal
+   * a topic's block, so the caller must not hold a prepared command that refers to blocks.
+   */
+  public void closeFullEntry() {
+    if (entry.size() >= MAX_ENTRY_BYTES) {
+      context.closeEntry();
     }
   }
 

@@ -218,6 +218,9 @@ public final class CoordinatorLeader {
     } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
       abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
       return;
+    } else if (sequencer.hasFullOutbox(attempt)) {
+      abortAttempt(attempt, null);
+      return;
     } else if (!hasTurn && isSlow(attempt.job.call().bundleId())) {
       awaitTurn(attempt);
       return;

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import lockstep.invariant.Invariants;
+import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
@@ -95,6 +96,16 @@ public final class Sequencer implements Retransmitter.Sender {
   /** The outbox to a reachable {@code shard} drains even if none of its attempts can end. */
   boolean canSendDecision(int shard) {
     return term.context.isShardReachable(shard) && !transport.isCongested(shard);
+  }
+
+  /** Returns whether a run of {@code attempt} would add its outcome to a full outbox. */
+  boolean hasFullOutbox(Attempt attempt) {
+    for (Attempt.Part part : attempt.parts) {
+      if (transport.isOutboxFull(part.shard)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds {@code attempt}, whose origin takes part in it even if it has none of the keys. */
@@ -356,7 +367,7 @@ public final class Sequencer implements Retransmitter.Sender {
 
   private List<Attempt.Part> listLostParts(Attempt attempt, Retransmitter.LossDetector detector) {
     long delayNanos =
-        attempt.countReservedBytes()
+        Math.min(attempt.countReservedBytes(), Limits.MAX_TRANSACTION_BYTES)
             / BYTES_PER_REPEAT_INTERVAL
             * term.timeouts.getRetransmissionNanos();
     List<Attempt.Part> parts = new ArrayList<>(0);

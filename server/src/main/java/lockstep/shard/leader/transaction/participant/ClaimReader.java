@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import lockstep.collection.SmallLists;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.Limits;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.ChannelTable;
@@ -36,7 +37,10 @@ public final class ClaimReader {
     this.claimTable = claimTable;
   }
 
-  /** Returns the values of {@code footprint}, which {@code ticket} holds, or null if too large. */
+  /**
+   * Returns the values of {@code footprint}, which {@code ticket} holds, or null if they exceed
+   * {@code maxValueBytes} or what a transaction may read.
+   */
   LinkMessage.@Nullable GrantedValues readValues(
       Ticket ticket, Footprint footprint, boolean canOmit, long maxValueBytes) {
     List<LinkMessage.KeyState> objects = List.of();
@@ -48,7 +52,7 @@ public final class ClaimReader {
       objects =
           SmallLists.append(objects, isOmitted ? OMITTED : new LinkMessage.KeyState(object, false));
       totalBytes += isOmitted ? 0 : byteCount;
-      if (totalBytes > maxValueBytes) {
+      if (totalBytes > Math.min(maxValueBytes, Limits.MAX_TRANSACTION_BYTES)) {
         return null;
       }
     }
