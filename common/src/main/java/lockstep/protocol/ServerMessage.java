@@ -50,6 +50,13 @@ public sealed interface ServerMessage {
     }
   }
 
+  /**
+   * The cluster has reached {@code version}, which is at least 5. Sent before {@link ClusterView},
+   * and again when it changes, to a client whose handshake offered it.
+   */
+  @Tag(212)
+  record ClusterVersion(int version) implements ServerMessage {}
+
   /** Sent second on every connection, and again when the set of nodes changes. */
   @Tag(1)
   record ClusterView(List<NodeAddress> nodes, List<ShardRoute> routes) implements ServerMessage {}

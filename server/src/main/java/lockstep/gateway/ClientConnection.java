@@ -12,6 +12,7 @@ import lockstep.protocol.ShardRoute;
 import lockstep.transport.Connection;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.EventLoop;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.MalformedDataException;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class ClientConnection implements InboundSession {
   private final Gateway gateway;
   private final EventLoop loop;
   private final Connection connection;
+  private final int newestVersion;
 
   /** The frames that have not been decoded, with all of a frame that is still arriving. */
   private final MemoryAccount undecoded;
@@ -55,14 +57,21 @@ public final class ClientConnection implements InboundSession {
   private long lastPartialFrameNanos;
   private int silentTickCount;
   private @Nullable GatewayStatus announcedStatus;
+  private int announcedVersion;
   private boolean wasActive;
   private boolean isPaused;
   private boolean isOpen = true;
 
   ClientConnection(
-      long id, Connection connection, Gateway gateway, EventLoop loop, MemoryBudget memory) {
+      long id,
+      Connection connection,
+      int newestVersion,
+      Gateway gateway,
+      EventLoop loop,
+      MemoryBudget memory) {
     this.id = id;
     this.connection = connection;
+    this.newestVersion = newestVersion;
     this.gateway = gateway;
     this.loop = loop;
     host = connection.getPeerIpAddress();
@@ -173,6 +182,14 @@ public final class ClientConnection implements InboundSession {
     if (!current.equals(announcedStatus)) {
       announcedStatus = current;
       frames.add(current);
+    }
+  }
+
+  void announceVersion(int clusterVersion) {
+    int version = Math.min(clusterVersion, newestVersion);
+    if (version >= FormatVersion.VERSION_5 && version > announcedVersion) {
+      announcedVersion = version;
+      frames.add(new ServerMessage.ClusterVersion(version));
     }
   }
 

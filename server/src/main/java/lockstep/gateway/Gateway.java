@@ -86,12 +86,15 @@ public final class Gateway implements Exchange.Listener {
     return limits;
   }
 
-  public ClientConnection addClient(Connection connection) {
-    ClientConnection client = new ClientConnection(++lastClientId, connection, this, loop, memory);
+  /** {@code newestVersion} is the newest one that the client's handshake has offered. */
+  public ClientConnection addClient(Connection connection, int newestVersion) {
+    ClientConnection client =
+        new ClientConnection(++lastClientId, connection, newestVersion, this, loop, memory);
     limits.add(client.host);
     refreshStatus();
     clients.put(client.id, client);
     client.announceStatus(status);
+    client.announceVersion(directory.getDescriptor().version());
     client.frames.add(createView());
     return client;
   }
@@ -131,6 +134,7 @@ public final class Gateway implements Exchange.Listener {
         activeClients.add(client);
       }
       client.announceStatus(status);
+      client.announceVersion(directory.getDescriptor().version());
     }
     reportActivity(activeClients);
     limitQueuedBytes();

@@ -91,8 +91,8 @@ public final class NetworkLoop {
         });
   }
 
-  public InboundSession openClientSession(Connection connection) {
-    return gateway.addClient(connection);
+  public InboundSession openClientSession(Connection connection, int newestVersion) {
+    return gateway.addClient(connection, newestVersion);
   }
 
   public InboundSession openPeerSession(Connection connection, Peer peer, Boot peerBoot) {

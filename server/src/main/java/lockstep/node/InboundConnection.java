@@ -163,7 +163,7 @@ final class InboundConnection implements ConnectionHandler {
       return;
     }
     accept();
-    session = cluster.getNetworkLoop().openClientSession(getConnection());
+    session = cluster.getNetworkLoop().openClientSession(getConnection(), version);
     cluster.countClient(version, 1);
     onClose = () -> cluster.countClient(version, -1);
   }

@@ -16,6 +16,7 @@ import lockstep.time.Backoff;
 import lockstep.transport.Address;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public final class ConnectionPool {
   private final Map<Integer, Address> addressesByNode = new LinkedHashMap<>();
   private final Map<Integer, ServerConnection> readyConnectionsByNode = new LinkedHashMap<>();
   private volatile long clusterId;
+  private volatile int clusterVersion = FormatVersion.SUPPORTED.oldest();
   private volatile int shardCount;
 
   /** Whether the last tick found no usable gateway. */
@@ -88,6 +90,11 @@ public final class ConnectionPool {
   /** Returns 0 until a server has accepted the client. Thread-safe. */
   public long getClusterId() {
     return clusterId;
+  }
+
+  /** Returns the highest version that a server has announced, or the oldest. Thread-safe. */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   /** Returns 0 until a server has accepted the client. */
@@ -218,6 +225,12 @@ public final class ConnectionPool {
     return gateways.needsNode(nodeId) || listener.needsNode(nodeId);
   }
 
+  private void raiseClusterVersion(int version) {
+    if (version > clusterVersion) {
+      clusterVersion = version;
+    }
+  }
+
   private void handleView(ServerMessage.ClusterView view) {
     addressesByNode.clear();
     for (NodeAddress node : view.nodes()) {
@@ -322,6 +335,8 @@ public final class ConnectionPool {
           register(source);
         }
         refresh();
+      } else if (message instanceof ServerMessage.ClusterVersion announced) {
+        raiseClusterVersion(announced.version());
       } else if (message instanceof ServerMessage.GatewayStatus status) {
         gateways.handleStatus(status);
         if (isReady) {

@@ -118,6 +118,11 @@ public final class ClientCore {
     return router.pool.getClusterId();
   }
 
+  /** Returns a version that the cluster has reached. It can lag behind a {@code finalize}. */
+  public int getClusterVersion() {
+    return router.pool.getClusterVersion();
+  }
+
   /**
    * Runs {@code operation} exactly once. Cancelling it acts as an early timeout. Takes, polls,
    * reservations and watches have their own methods. The caller of a put checks {@link
