@@ -21,7 +21,8 @@ final class LayoutOptions {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "Replicas per shard (default: 3, or the number of servers if that is lower).")
+      description =
+          "Replicas per shard (default: 3, which a smaller cluster reaches as nodes are added).")
   @Nullable Integer replicaCount;
 
   @Option(

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * is decided in each shard's own log.
  *
  * @param clusterId random and not 0
- * @param replicaCount voters per shard
+ * @param replicaCount the target of voters per shard. From version 5 on it can exceed the founders:
+ *     see {@link #countRequiredReplicas}
  * @param founders the nodes that the cluster was created with, which fix the first placement
  * @param nodes removed ones included
  * @param version the newest that the nodes may speak and write. It only rises, and only after every
@@ -42,7 +43,9 @@ public record ClusterDescriptor(
       throw new IllegalArgumentException(
           "shard count " + shardCount + " is not in 1.." + Limits.MAX_SHARD_COUNT);
     }
-    if (replicaCount < 1 || replicaCount > founders.size()) {
+    if (replicaCount < 1
+        || founders.isEmpty()
+        || (replicaCount > founders.size() && version < FormatVersion.VERSION_5)) {
       throw new IllegalArgumentException(
           "replica count " + replicaCount + " is not in 1.." + founders.size() + " (node count)");
     }
@@ -54,6 +57,20 @@ public record ClusterDescriptor(
     // Formats 1 to 3 end before the version, which the added byte supplies.
     WireReader reader = new WireReader(Arrays.copyOf(bytes, bytes.length + 1));
     return CODEC.read(reader).raiseVersion(FormatVersion.SUPPORTED.oldest());
+  }
+
+  /** Returns the voters that each shard had at the creation of the cluster. */
+  public int countInitialReplicas() {
+    return Math.min(replicaCount, founders.size());
+  }
+
+  /** Returns the voters that each shard needs now. They approach the target as nodes are added. */
+  public int countRequiredReplicas() {
+    return Math.max(countInitialReplicas(), Math.min(replicaCount, countActiveNodes()));
+  }
+
+  public int countActiveNodes() {
+    return (int) nodes.stream().filter(node -> node.state() == NodeState.ACTIVE).count();
   }
 
   /** Returns the nodes that have not been removed, ordered by id. */

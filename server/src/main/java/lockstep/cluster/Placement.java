@@ -22,7 +22,7 @@ public final class Placement {
     Collections.rotate(candidates, -shard);
     List<Founder> chosen = new ArrayList<>(List.of(candidates.remove(0)));
     Collections.rotate(candidates, -round);
-    while (chosen.size() < descriptor.replicaCount()) {
+    while (chosen.size() < descriptor.countInitialReplicas()) {
       Founder next =
           Collections.min(
               candidates, (a, b) -> Long.compare(countInZone(chosen, a), countInZone(chosen, b)));

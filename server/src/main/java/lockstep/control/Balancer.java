@@ -223,7 +223,11 @@ final class Balancer {
     if (++roundCount % REPLANNING_ROUND_COUNT == 0 || !input.equals(settledInput)) {
       List<PlacementChange> changes =
           ReplicaPlanner.planChanges(
-              directory.getDescriptor().replicaCount(), nodes, routes, utilizations, capacities);
+              directory.getDescriptor().countRequiredReplicas(),
+              nodes,
+              routes,
+              utilizations,
+              capacities);
       if (!changes.isEmpty()) {
         return changes;
       }

@@ -43,7 +43,7 @@ final class QuarantineCleaner {
     return own != null
         && own.incarnation() == directory.getOwnIncarnation()
         && route.membership().getVoters().stream().filter(this::isOnLivePeer).count()
-            > directory.getDescriptor().replicaCount() / 2;
+            > directory.getDescriptor().countRequiredReplicas() / 2;
   }
 
   private boolean isOnLivePeer(Member member) {

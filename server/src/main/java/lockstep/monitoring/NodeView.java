@@ -47,7 +47,7 @@ record NodeView(
   /** Counts among the shards that this node leads. */
   long countUnderReplicatedShards() {
     return findLedShards().stream()
-        .filter(replica -> health.countWorkingVoters(replica) < descriptor.replicaCount())
+        .filter(replica -> health.countWorkingVoters(replica) < descriptor.countRequiredReplicas())
         .count();
   }
 

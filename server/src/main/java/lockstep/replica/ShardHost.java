@@ -260,7 +260,8 @@ public final class ShardHost {
     Route route = getRoute();
     if (route.membership().listAllNodeIds().contains(directory.getOwnNodeId())) {
       mayHaveLostReplica = true;
-    } else if (route.membership().getVoters().size() >= directory.getDescriptor().replicaCount()) {
+    } else if (route.membership().getVoters().size()
+        >= directory.getDescriptor().countRequiredReplicas()) {
       mayHaveLostReplica = false;
     }
     if (replica != null) {

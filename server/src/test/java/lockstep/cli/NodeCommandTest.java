@@ -31,6 +31,60 @@ class NodeCommandTest {
   }
 
   @Test
+  void clusterOfOneServerReachesThreeReplicasAsNodesAreAdded() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(1).setShardCount(2))) {
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("write-data!");
+      }
+      assertThat(waitForHealthyStatus(cluster)).contains("only 1 replica");
+
+      cluster.addServer();
+      assertThat(waitForHealthyStatus(cluster)).contains("only 2 replicas");
+      assertThat(cluster.getStatus().shards()).allMatch(shard -> shard.replicas().size() == 2);
+
+      cluster.addServer();
+      assertThat(waitForHealthyStatus(cluster)).doesNotContain("only");
+      assertThat(cluster.getStatus().shards()).allMatch(shard -> shard.replicas().size() == 3);
+      runCommand("node", "drain", 2, "--servers", cluster.getServerList())
+          .assertFailure(1, "2 nodes would remain for 3 replicas");
+
+      cluster.kill(0);
+      FileTrees.deleteRecursively(cluster.getDataDirectory(0));
+      cluster.restart(0);
+      SampleClient.checkData(cluster);
+    }
+  }
+
+  @Test
+  void onlyServerCanBeReplacedByAnother() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(1).setShardCount(2))) {
+      cluster.addServer();
+      waitForHealthyStatus(cluster);
+      runCommand("node", "remove", 0, "--servers", cluster.getServerList()).requireOutput();
+      cluster.kill(0);
+
+      assertThat(waitForHealthyStatus(cluster)).contains("only 1 replica");
+      runCommand("node", "drain", 1, "--servers", cluster.getServerList())
+          .assertFailure(1, "0 nodes would remain");
+    }
+  }
+
+  @Test
+  void statusWarnsOfAFixedReplicaCountBelowThree() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setReplicaCount(1).setShardCount(3))) {
+      assertThat(waitForHealthyStatus(cluster)).contains("only 1 replica", "--replicas 3");
+    }
+  }
+
+  private static String waitForHealthyStatus(TestCluster cluster) {
+    return runCommand("status", "--servers", cluster.getServerList(), "--wait-healthy-s", 120)
+        .requireOutput();
+  }
+
+  @Test
   void addThatFailsLeavesNoNodeBehind() throws IOException {
     try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
         TestCluster other =

@@ -14,13 +14,14 @@ import lockstep.cluster.ClusterDescriptor.Founder;
 import lockstep.cluster.ClusterDescriptor.NodeDescriptor;
 import lockstep.protocol.Limits;
 import lockstep.transport.Address;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The choices made when a cluster is created. Null means the default for a new cluster, and any
  * value for one that exists.
  *
- * @param replicaCount by default 3, or the node count if that is lower
+ * @param replicaCount by default 3, which a smaller cluster reaches as nodes are added
  */
 public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer replicaCount) {
   public static final ClusterLayout DEFAULTS = new ClusterLayout(null, null);
@@ -108,16 +109,23 @@ public record ClusterLayout(@Nullable Integer shardCount, @Nullable Integer repl
       nodes.add(new NodeDescriptor(status.nodeId(), entry.getKey(), status.zone()));
     }
     requireEnoughNodes(nodes.size());
-    return new ClusterDescriptor(
-        clusterId,
-        Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
-        Objects.requireNonNullElse(replicaCount, Math.min(DEFAULT_REPLICA_COUNT, nodes.size())),
-        founders,
-        nodes,
+    int version =
         survey.statuses().values().stream()
             .mapToInt(status -> status.release().versions().newest())
             .min()
-            .orElseThrow());
+            .orElseThrow();
+    // A server of version 4 refuses a descriptor with more replicas than founders.
+    int defaultReplicaCount =
+        version >= FormatVersion.VERSION_5
+            ? DEFAULT_REPLICA_COUNT
+            : Math.min(DEFAULT_REPLICA_COUNT, nodes.size());
+    return new ClusterDescriptor(
+        clusterId,
+        Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
+        Objects.requireNonNullElse(replicaCount, defaultReplicaCount),
+        founders,
+        nodes,
+        version);
   }
 
   static List<Map.Entry<Address, NodeStatus>> sortByNodeId(ClusterAdmin.Survey survey) {

@@ -116,7 +116,7 @@ public record ClusterStatus(
       if (replica.role() == ReplicaRole.LEADER && replica.term() == term) {
         List<MemberStatus> members = replica.members();
         boolean isHealthy =
-            members.size() >= descriptor.replicaCount()
+            members.size() >= descriptor.countRequiredReplicas()
                 && members.stream()
                     .allMatch(member -> isCaughtUpVoter(member, replicas.get(member.nodeId())));
         List<Integer> nodeIds = members.stream().map(MemberStatus::nodeId).sorted().toList();
@@ -204,9 +204,10 @@ public record ClusterStatus(
     List<NodeCondition> nodes =
         descriptor.getCurrentNodes().stream().map(this::getCondition).toList();
     List<Route> routes = shards.stream().map(this::createRoute).toList();
-    return shards.stream().allMatch(shard -> shard.replicas().size() == descriptor.replicaCount())
+    return shards.stream()
+            .allMatch(shard -> shard.replicas().size() == descriptor.countRequiredReplicas())
         && ReplicaPlanner.planChanges(
-                descriptor.replicaCount(),
+                descriptor.countRequiredReplicas(),
                 nodes,
                 routes,
                 Collections.nCopies(shards.size(), 0.0),

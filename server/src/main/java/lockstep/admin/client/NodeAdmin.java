@@ -89,15 +89,7 @@ public final class NodeAdmin {
     ClusterStatus status = admin.getStatus();
     NodeDescriptor node = requireNode(status.descriptor(), nodeId);
     if (node.state() == NodeState.ACTIVE) {
-      long remainingCount =
-          status.descriptor().nodes().stream()
-              .filter(other -> other.nodeId() != nodeId && other.state() == NodeState.ACTIVE)
-              .count();
-      if (remainingCount < status.descriptor().replicaCount()) {
-        throw new IOException(
-            "without node %d, %d nodes would remain for %d replicas per shard: add a node first"
-                .formatted(nodeId, remainingCount, status.descriptor().replicaCount()));
-      }
+      requireSpareNode(status.descriptor(), nodeId);
       publishNode(status, node.withState(NodeState.DRAINING));
     }
     Polling.waitUntil(
@@ -114,6 +106,21 @@ public final class NodeAdmin {
               : count
                   + " shards have a replica on it, or no leader; a replica moves only to a node with enough heap and disk";
         });
+  }
+
+  /** A cluster that has not reached its replica count may return to its first size. */
+  private static void requireSpareNode(ClusterDescriptor descriptor, int nodeId)
+      throws IOException {
+    int remainingCount = descriptor.countActiveNodes() - 1;
+    int minCount =
+        descriptor.countRequiredReplicas() == descriptor.replicaCount()
+            ? descriptor.replicaCount()
+            : descriptor.countInitialReplicas();
+    if (remainingCount < minCount) {
+      throw new IOException(
+          "without node %d, %d nodes would remain for %d replicas per shard: add a node first"
+              .formatted(nodeId, remainingCount, minCount));
+    }
   }
 
   /** Drains {@code nodeId}, then makes the other nodes and the clients forget it. */

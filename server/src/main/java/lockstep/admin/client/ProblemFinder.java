@@ -35,6 +35,7 @@ final class ProblemFinder {
     checkLeaders();
     status.descriptor().getCurrentNodes().forEach(this::checkNode);
     checkReplicas();
+    checkReplicaCount();
     checkZones();
     checkLostBlocks();
     return problems.stream().sorted(Comparator.comparing(Problem::isOutage).reversed()).toList();
@@ -281,10 +282,23 @@ final class ProblemFinder {
     }
   }
 
+  private void checkReplicaCount() {
+    int replicaCount = status.descriptor().countRequiredReplicas();
+    if (replicaCount < ClusterLayout.DEFAULT_REPLICA_COUNT) {
+      addWarning(
+          replicaCount == 1
+              ? "Each shard has only 1 replica, so the loss of one disk loses data."
+              : "Each shard has only 2 replicas, so the loss of one disk stops shards until `force`.",
+          status.descriptor().replicaCount() >= ClusterLayout.DEFAULT_REPLICA_COUNT
+              ? "Add nodes until there are three: see \"Add a node\" in docs/operations.md."
+              : "The count is fixed. To raise it, restore a backup on three or more servers with --replicas 3.");
+    }
+  }
+
   /** A cluster in one zone, or with one replica per shard, is not meant to survive its loss. */
   private void checkZones() {
     List<NodeDescriptor> nodes = status.descriptor().getCurrentNodes();
-    int replicaCount = status.descriptor().replicaCount();
+    int replicaCount = status.descriptor().countRequiredReplicas();
     Map<String, List<Integer>> nodeIdsByZone =
         nodes.stream()
             .collect(

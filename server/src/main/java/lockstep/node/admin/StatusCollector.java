@@ -166,7 +166,7 @@ public final class StatusCollector {
                     cluster.getServices().reachability().isReachable(route.shard())
                         || (route.leader() != null && directory.isAlive(route.leader())))
             .toList();
-    int replicaCount = directory.getDescriptor().replicaCount();
+    int replicaCount = directory.getDescriptor().countRequiredReplicas();
     List<Route> underReplicated =
         available.stream()
             .filter(route -> route.membership().members().size() < replicaCount)
@@ -199,6 +199,6 @@ public final class StatusCollector {
     }
     return own.isVoter()
         ? own.incarnation() != directory.getOwnIncarnation()
-        : route.membership().getVoters().size() < directory.getDescriptor().replicaCount();
+        : route.membership().getVoters().size() < directory.getDescriptor().countRequiredReplicas();
   }
 }

@@ -202,7 +202,7 @@ public final class GroupMaintenance {
       if (!member.isVoter() && leader.isReadyToLead(member)) {
         LOGGER.info("shard {}: node {} has caught up and becomes a voter", shard, member.nodeId());
         Membership promoted = membership.withPromotion(member);
-        return promoted.getVoters().size() < directory.getDescriptor().replicaCount()
+        return promoted.getVoters().size() < directory.getDescriptor().countRequiredReplicas()
             ? promoted
             : promoted.withLostNodes(List.of());
       }
