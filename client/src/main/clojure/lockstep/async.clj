@@ -161,8 +161,8 @@
   "Changes the size of the buffer of channel to the positive size, for all clients, and drops no
   value. Waiting puts enter in their order as far as there is room. An unbuffered channel gets a
   fixed buffer. Throws :lockstep/function-rejected for a promise channel or a subscription, and for
-  a dropping or sliding buffer that has more than size values. Not available inside ls/dosync.
-  Returns nil.
+  a dropping or sliding buffer that has more than size values, including its delayed puts. Not
+  available inside ls/dosync. Returns nil.
 
   After a fixed buffer has shrunk, puts wait until the backlog is below size. After any other buffer
   has changed, chan must omit the buffer or state the new one. To change the kind of a buffer, drain
@@ -196,6 +196,7 @@
   handler it can also be equal to that handler's value, until that is settled. Anything else, such
   as a copy or a keyword from a plain take, throws :lockstep/function-rejected. A delivery that is
   no longer held throws :lockstep/delivery-revoked, even if this client has got the value again.
+  Any client of the cluster in this process may have taken it.
 
   An unboxed number, an enum constant and an empty collection identify no delivery either. Once a
   handler's delivery is settled, or held? was false for it in a transaction, even held? throws for a
@@ -205,8 +206,8 @@
   Inside ls/dosync:
   - The object can be at any depth in what the transaction captures, including Vars. It stays one
     object there, so identical? tells equal values apart.
-  - It can come from any client of the cluster in this process. If a transaction captures more held
-    values than its 2,048 keys allow, it can use only the first of them.
+  - If a transaction captures more held values than its 2,048 keys allow, it can use only the first
+    of them.
   - Capture channel too. Otherwise the acknowledgement takes another round between shards.
   - If a handler's transaction does not capture the handler's object, an equal value must have at
     most 64 KiB. Above 64 bytes the transaction must also capture channel."
@@ -237,7 +238,8 @@
 
 (defn put!
   "Inside ls/dosync, puts value when the transaction commits. Elsewhere it puts at once, blocking
-  while the buffer is full. Returns true, or false if the channel is closed. Unlike >!!, it throws
+  while the buffer is full. Returns true. If the channel is closed, it throws :lockstep/not-found
+  inside ls/dosync, which aborts the transaction, and returns false elsewhere. Unlike >!!, it throws
   :lockstep/limit-exceeded if a server that is short of disk or heap refuses the put.
 
   An interrupt withdraws a waiting put, which throws :lockstep/unavailable, or
@@ -392,7 +394,10 @@
           (handler-results/await-result delivery run (try (f delivery) (finally (Var/popThreadBindings)))))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
-  (check-argument (satisfies? impl/WritePort channel) "a channel as :dead-letter" channel)
+  (check-argument (and (satisfies? impl/WritePort channel) (not (instance? RemoteTopic channel)))
+                  "a channel as :dead-letter" channel)
+  (check-argument (not (adapter/local-promise-channel? channel))
+                  "a :dead-letter other than a promise channel, which keeps only its first value" channel)
   (if (instance? RemoteChannel channel)
     (.withDeadLetterChannel options channel)
     (.withDeadLetterHandler
@@ -468,7 +473,8 @@
 
   Dead letters
   - A dead letter is the value as it was put, without its ordering key. To discard dead letters, pass
-    a channel with a dropping buffer. A handle with a transducer is refused.
+    a channel with a dropping buffer. A topic, a promise channel and a handle with a transducer are
+    refused.
   - A local channel, or one of another client, gets a put before the acknowledgement.
   - A value that this process cannot decode moves only to a Lockstep channel of the same cluster, and
     one that holds a handle moves to no other cluster. A value that cannot move, also because the

@@ -6,6 +6,7 @@
             [clojure.core.async.impl.dispatch :as dispatch]
             [clojure.core.async.impl.protocols :as impl])
   (:import [clojure.core.async.impl.buffers DroppingBuffer FixedBuffer PromiseBuffer SlidingBuffer]
+           [clojure.core.async.impl.channels ManyToManyChannel]
            [java.util.concurrent.locks Lock]
            [lockstep.client.channel ChannelPort ChannelPort$Completed PortCallback RemoteChannel RemoteTopic]
            [lockstep.client.runtime LocalTransaction UncaughtErrors]
@@ -91,6 +92,9 @@
   (closed? [topic] (refuse-topic topic)))
 
 (def promise-buffer (ChannelBuffer. ChannelBuffer$Kind/PROMISE 1))
+
+(defn local-promise-channel? [port]
+  (and (instance? ManyToManyChannel port) (instance? PromiseBuffer (.buf ^ManyToManyChannel port))))
 
 (defn convert-buffer
   "Returns the ChannelBuffer for nil, a size, or one of core.async's buffers."

@@ -17,7 +17,8 @@ public interface ChannelHandle extends Handle {
 
   /**
    * Puts {@code value} when the running transaction commits, or outside a transaction at once,
-   * waiting while the buffer is full. Returns false if the channel is closed.
+   * waiting while the buffer is full. If the channel is closed, it throws {@code NOT_FOUND} inside
+   * a transaction, and returns false outside one.
    */
   default boolean putInTransaction(Object value) {
     return putInTransaction(value, PutOptions.DEFAULTS);

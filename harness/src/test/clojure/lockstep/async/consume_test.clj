@@ -235,6 +235,29 @@
     (is (thrown-with-msg? IllegalArgumentException #"its own dead-letter channel"
                           (lsa/consume channel identity {:dead-letter channel})))))
 
+(deftest refuses-a-dead-letter-target-that-cannot-keep-every-value
+  (doseq [[target pattern] [[(lsa/topic *client* (create-name)) #"a channel as :dead-letter"]
+                            [(lsa/promise-chan *client* (create-name)) #"promise channel"]
+                            [(a/promise-chan) #"promise channel"]]]
+    (is (thrown-with-msg? IllegalArgumentException pattern
+                          (.close (lsa/consume (open-filled []) identity {:dead-letter target}))))))
+
+(deftest moves-no-value-to-a-promise-channel-whose-handle-was-never-opened
+  (with-open [other-client (connect-client)]
+    (doseq [client [*client* other-client]]
+      (let [target (doto (lsa/promise-chan *client* (create-name)) (lsa/put! :first))
+            channel (doto (open-filled [:task]) a/close!)
+            message (promise)]
+        (with-open [consumer (lsa/consume channel
+                                          (fn [_] (throw (ex-info "failed" {})))
+                                          {:max-attempts 1 :retry-delay-ms 1 :on-failure vector
+                                           :dead-letter (lsa/get-chan client (name target))
+                                           :on-error #(when (not= "failed" (ex-message %))
+                                                        (deliver message (ex-message %)))})]
+          (wait-until #(or (realized? message) (.isDone (.getCompletion consumer)))))
+        (is (re-find #"promise channel" (deref message 0 "")))
+        (is (= :task (take-value channel)))))))
+
 (def ^:dynamic *rate* 2)
 
 (deftest bound-fn-of-a-handler-or-a-go-block-can-be-shipped

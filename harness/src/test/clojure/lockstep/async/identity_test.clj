@@ -408,3 +408,17 @@
         task (a/<!! (doto (lsa/chan *client* channel-name 1) (lsa/put! {:id 1})))]
     (ls/dosync (lsa/ack! stale-channel task))
     (is (= :lockstep/delivery-revoked (catch-type (ls/dosync (lsa/ack! stale-channel task)))))))
+
+(deftest equal-handle-of-another-client-checks-and-settles-a-delivery
+  (doseq [[settle! expected-stats] [[lsa/ack! [0 0 0]]
+                                    [(comp deref lsa/ack-async!) [0 0 0]]
+                                    [lsa/nack! [1 0 0]]
+                                    [#(lsa/nack! %1 %2 {:delay-ms 3600000}) [0 1 0]]]
+          create-port [identity lsa/deliveries]]
+    (let [channel (doto (lsa/chan *client* (create-name) 1) (lsa/put! {:id 1}))
+          other-handle (lsa/get-chan *other-client* (name channel))
+          task (take-value (create-port channel))]
+      (is (true? (lsa/held? other-handle task)))
+      (is (nil? (settle! other-handle task)))
+      (is (= expected-stats ((juxt :buffered :delayed :held) (lsa/get-stats channel))))
+      (is (false? (lsa/held? channel task))))))

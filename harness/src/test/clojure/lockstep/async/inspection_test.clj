@@ -154,6 +154,14 @@
     (is (= :lockstep/function-rejected (catch-type (lsa/set-buffer! (lsa/promise-chan *client* (create-name)) 2))))
     (is (= [1 2 3] (take-all sliding 3)))))
 
+(deftest a-smaller-buffer-drops-no-delayed-put
+  (doseq [create-buffer [a/sliding-buffer a/dropping-buffer]]
+    (let [channel (lsa/chan *client* (create-name) (create-buffer 10))]
+      (lsa/put! channel :buffered)
+      (dotimes [index 4] (lsa/put! channel index {:delay-ms 3600000}))
+      (is (= :lockstep/function-rejected (catch-type (lsa/set-buffer! channel 4))))
+      (is (nil? (lsa/set-buffer! channel 5))))))
+
 (deftest the-cause-of-a-refusal-names-the-object
   (let [north (ls/ref *client* "depot/north" 1 :validator nat-int?)
         south (ls/ref *client* "depot/south" 0 :validator nat-int?)

@@ -335,8 +335,21 @@
     (is (true? (ls/dosync (lsa/put! output (swap! counter inc)))))
     (ls/dosync (when (pos? @counter) (lsa/put! output 2) (lsa/put! output 3)))
     (a/close! output)
-    (is (false? (ls/dosync (lsa/put! output 4))))
+    (is (= :lockstep/not-found (catch-error-type (ls/dosync (lsa/put! output 4)))))
     (is (= [1 2 3] (a/<!! (a/into [] (lsa/auto-ack output)))))))
+
+(deftest transaction-that-puts-on-a-closed-channel-commits-nothing
+  (dotimes [_ 8]
+    (let [[tasks open closed] (repeatedly #(lsa/chan client (generate-name) 4))
+          counter (create-atom 0)
+          task (do (lsa/put! tasks {:id 1}) (a/<!! tasks))]
+      (a/close! closed)
+      (is (thrown-with-msg? clojure.lang.ExceptionInfo #"is closed"
+                            (ls/dosync (swap! counter inc)
+                                       (lsa/put! open task)
+                                       (lsa/put! closed task {:key 1})
+                                       (lsa/ack! tasks task))))
+      (is (= [0 nil true] [@counter (a/poll! open) (lsa/held? tasks task)])))))
 
 (deftest repeatedly-captured-refs-keep-working-once-promoted
   (let [refs (mapv #(ls/ref client (str (generate-name) (apply str (repeat 200 "x")) %)) (range 100))

@@ -10,11 +10,14 @@ import lockstep.client.runtime.PendingResult;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
+import lockstep.handle.ErrorType;
 import lockstep.handle.Handles;
+import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.protocol.Call;
 import lockstep.protocol.CallResult;
 import lockstep.protocol.DeliveredValue;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.Envelope;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -79,6 +82,10 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
   /** The move is one transaction if both channels are of one client. */
   @Override
   public boolean moveValue(DeliveredValue delivered, RemoteChannel<?> target, byte[] failure) {
+    if (!target.isKindKnown) {
+      fetchKind(target);
+    }
+    ConsumerOptions.requireNoPromise(target);
     byte[] keyedFailure = DeliveryFailure.addOrderingKey(failure, delivered);
     byte[] targetFailure =
         Handles.isSameCluster(source.getStore(), target.getStore())
@@ -94,6 +101,27 @@ record ChannelSource<T>(RemoteChannel<T> source) implements DeliverySource<T> {
           "dead-letter " + target + " is closed, so the value stays in " + source);
     }
     return isAtomic;
+  }
+
+  /**
+   * Checks a delivery that never existed, which only a promise channel confirms. Opening the
+   * channel would create an absent one. A client that may not take from it learns nothing.
+   */
+  private static void fetchKind(RemoteChannel<?> target) {
+    Operation check = new Operation.CheckDelivery(new DeliveryId(target.getObjectName(), 0, 1));
+    try {
+      target.isPromise =
+          target
+              .channels
+              .runtime
+              .submit(check, () -> "checking dead-letter " + target, result -> true)
+              .await();
+    } catch (LockstepException e) {
+      if (e.getType() != ErrorType.DELIVERY_REVOKED && e.getType() != ErrorType.FORBIDDEN) {
+        throw e;
+      }
+    }
+    target.isKindKnown = true;
   }
 
   private boolean moveInTransaction(

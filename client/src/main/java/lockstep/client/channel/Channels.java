@@ -41,7 +41,7 @@ public final class Channels {
     this.runtime = runtime;
     this.core = runtime.getCore();
     this.store = store;
-    this.heldDeliveries = new HeldDeliveries(core);
+    this.heldDeliveries = new HeldDeliveries(runtime);
     this.orderedExecutor = new OrderedExecutor(runtime.getPortExecutor());
   }
 

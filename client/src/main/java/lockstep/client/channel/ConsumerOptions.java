@@ -114,7 +114,17 @@ public record ConsumerOptions(
     } else if (TopicName.isSubscription(channel.getObjectName())) {
       throw new IllegalArgumentException(channel + " accepts no dead letters; pass a channel");
     }
+    requireNoPromise(channel);
     return withDeadLetterHandler(new DeadLetterChannel(channel));
+  }
+
+  static void requireNoPromise(RemoteChannel<?> deadLetterChannel) {
+    if (deadLetterChannel.isKnownPromise()) {
+      throw new IllegalArgumentException(
+          "dead-letter "
+              + deadLetterChannel
+              + " is a promise channel, which keeps only its first value; pass a channel with a buffer");
+    }
   }
 
   /** Returns the channel of {@link #withDeadLetterChannel}, or null. */

@@ -64,6 +64,9 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private final TakeMode takeMode;
   volatile boolean isPromise;
 
+  /** Whether the shard has told this handle the value of {@link #isPromise}. */
+  volatile boolean isKindKnown;
+
   /** The mean decoded size in the last batch. The next asks only for as many such values as fit. */
   private volatile int batchValueBytes;
 
@@ -88,6 +91,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   private RemoteChannel<T> withTakeMode(TakeMode mode) {
     RemoteChannel<T> handle = new RemoteChannel<>(channels, name, writer, mode);
     handle.isPromise = isPromise;
+    handle.isKindKnown = isKindKnown;
     return handle;
   }
 
@@ -150,6 +154,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
           ChannelBuffer existing = ((Result.ChannelOpened) result).buffer();
 
           isPromise = existing.kind() == ChannelBuffer.Kind.PROMISE;
+          isKindKnown = true;
           return this;
         });
   }
@@ -264,7 +269,8 @@ public final class RemoteChannel<T> implements ChannelHandle {
    *
    * @throws IllegalArgumentException unless {@code size} is positive
    * @throws LockstepException {@code FUNCTION_REJECTED} for a promise channel or a subscription,
-   *     and for a dropping or sliding buffer that has more than {@code size} values
+   *     and for a dropping or sliding buffer that has more than {@code size} values, including its
+   *     delayed puts
    */
   public void setBufferSize(int size) {
     execute(new Operation.SetBuffer(name, size), "setting the buffer of ", Delivery::ignoreResult);

@@ -2,7 +2,6 @@ package lockstep.client.channel;
 
 import clojure.lang.Util;
 import lockstep.client.delivery.DeliveryLease;
-import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
 import lockstep.client.runtime.PendingResult;
@@ -16,7 +15,10 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that settle or check a delivery, and their effects on its lease. */
+/**
+ * The requests that settle or check a delivery, and their effects on its lease. The lease's holder
+ * sends them, whichever client the handle belongs to.
+ */
 final class Settlements {
   private Settlements() {}
 
@@ -41,12 +43,11 @@ final class Settlements {
 
   static boolean isHeld(RemoteChannel<?> channel, DeliveryLease lease) {
     LocalTransaction.checkClusterAccess(channel);
-    if (lease.getState() == DeliveryState.HELD && !lease.isRevoked()) {
+    ClientRuntime holder = lease.findHolder();
+    if (holder != null && !lease.isRevoked()) {
       Operation check = new Operation.CheckDelivery(lease.getId());
       try {
-        return channel
-            .channels
-            .runtime
+        return holder
             .submit(check, () -> "checking a delivery of " + channel, result -> true)
             .await();
       } catch (LockstepException e) {
@@ -63,22 +64,22 @@ final class Settlements {
   static PendingResult<@Nullable Void> settle(
       RemoteChannel<?> channel, DeliveryLease lease, Operation operation) {
     LocalTransaction.checkClusterAccess(channel);
-    ClientRuntime runtime = channel.channels.runtime;
-    PendingResult<@Nullable Void> pending = runtime.createPendingResult();
+    ClientRuntime holder = lease.findHolder();
+    PendingResult<@Nullable Void> pending = channel.channels.runtime.createPendingResult();
     if (lease.getId().isPromised()) {
       pending.complete(() -> null);
-    } else if (!lease.tryPin()) {
+    } else if (holder == null || !lease.tryPin()) {
       pending.complete(
           () -> {
             throw createNotHeldException(channel, lease);
           });
     } else {
-      runtime
+      holder
           .getCore()
           .submit(
               operation,
               null,
-              runtime.getTimeoutNanos(),
+              channel.channels.runtime.getTimeoutNanos(),
               new SettlementHandler(channel, lease, pending));
     }
     return pending;

@@ -3,6 +3,7 @@ package lockstep.client.delivery;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.client.core.TakerEpoch;
+import lockstep.client.runtime.ClientRuntime;
 import lockstep.function.DeliveredValues;
 import lockstep.protocol.DeliveryId;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class DeliveryLease {
   private @Nullable CompletableFuture<@Nullable Void> unpinned;
   private @Nullable Consumer<DeliveryLease> endListener;
 
+  /** Set before this lease is published, and null once it has ended. */
+  @Nullable ClientRuntime holder;
+
   // Guarded by the monitor of the HeldDeliveries that has created this lease.
   @Nullable LeaseList list;
   @Nullable DeliveryLease older;
@@ -70,6 +74,14 @@ public final class DeliveryLease {
 
   public DeliveryState getState() {
     return state;
+  }
+
+  /**
+   * Returns the client that took the value, or null unless the lease is held. The shard accepts a
+   * check or a settlement only from the session of that client.
+   */
+  public synchronized @Nullable ClientRuntime findHolder() {
+    return holder;
   }
 
   /** Returns whether the delivery ended, or will end, without its holder's ack, nack or success. */
@@ -179,6 +191,7 @@ public final class DeliveryLease {
     Consumer<DeliveryLease> listener = endListener;
     // The application may keep the value, and so this lease, after it has closed the client.
     endListener = null;
+    holder = null;
     if (listener != null) {
       listener.accept(this);
     }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lockstep.client.core.ClientCore;
+import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.function.DeliveredValues;
 import lockstep.protocol.ObjectName;
@@ -28,6 +29,7 @@ public final class HeldDeliveries {
   /** The memory of the deliveries at which {@link DeletionDetector} first checks them. */
   private static final long MIN_ROUND_BYTES = 1 << 20;
 
+  private final ClientRuntime runtime;
   private final ClientMemoryBudget.Share memory;
   private final DeletionDetector deletionDetector;
   private final Consumer<DeliveryLease> endListener = this::handleLeaseEnd;
@@ -43,8 +45,9 @@ public final class HeldDeliveries {
   private boolean isTimerRunning;
   private boolean isClosed;
 
-  public HeldDeliveries(ClientCore core) {
-
+  public HeldDeliveries(ClientRuntime runtime) {
+    this.runtime = runtime;
+    ClientCore core = runtime.getCore();
     memory = core.getBudget().deliveries;
     listFactory = channel -> new LeaseList(memory.forHolder(channel));
     deletionDetector = new DeletionDetector(core, this);
@@ -70,6 +73,7 @@ public final class HeldDeliveries {
       long heapBytes,
       @Nullable PlainEncoding encoding) {
     DeliveryLease lease = new DeliveryLease(details, endListener);
+    lease.holder = runtime;
     lease.chargedBytes = ClientMemoryBudget.OVERHEAD_BYTES + heapBytes;
     lease.valueEntry =
         uniqueValue == null ? null : DeliveredValues.addValue(uniqueValue, lease, encoding);

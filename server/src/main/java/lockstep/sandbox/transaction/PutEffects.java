@@ -39,20 +39,31 @@ final class PutEffects {
     seed = callSeed;
   }
 
+  /** Returns true, or throws, so that no transaction commits without its put unnoticed. */
   boolean put(ChannelHandle channel, @Nullable Object value, PutOptions options) {
     if (value == null) {
       throw new IllegalArgumentException("Can't put nil on channel");
     }
-    return putEncodedValue(
-        channel,
-        TopicName.isTopic(channel.getObjectName())
-            ? options.createKeyName(
-                channel.getObjectName(), runtime::encodeValue, this::computeKeylessHash)
-            : channel.getObjectName(),
-        () -> {
-          byte[] encoded = runtime.encodeValue(value);
-          return options.isDefault() ? encoded : options.wrapValue(encoded, runtime::encodeValue);
-        });
+    boolean isOpen =
+        putEncodedValue(
+            channel,
+            TopicName.isTopic(channel.getObjectName())
+                ? options.createKeyName(
+                    channel.getObjectName(), runtime::encodeValue, this::computeKeylessHash)
+                : channel.getObjectName(),
+            () -> {
+              byte[] encoded = runtime.encodeValue(value);
+              return options.isDefault()
+                  ? encoded
+                  : options.wrapValue(encoded, runtime::encodeValue);
+            });
+    if (!isOpen) {
+      throw LockstepException.fromFailure(
+          FailureKind.NOT_FOUND,
+          channel
+              + " is closed, so a transaction cannot put on it; to reopen it, drain and delete it, and create it again");
+    }
+    return true;
   }
 
   private long computeKeylessHash() {
@@ -62,11 +73,14 @@ final class PutEffects {
 
   /**
    * Calls {@code encoder} only if the run has room on {@code name}, the target in {@code channel}.
+   * Returns false if that is closed.
    */
   boolean putEncodedValue(ChannelHandle channel, ObjectName name, Supplier<byte[]> encoder) {
     if (TopicName.isSubscription(name)) {
       throw LockstepException.fromFailure(
-          FailureKind.FUNCTION_REJECTED, channel + " accepts no puts; put on its topic");
+          FailureKind.FUNCTION_REJECTED,
+          channel
+              + " accepts no puts. A put on its topic reaches every subscription, so to retry a dead letter, consume the dead-letter channel with the subscription's handler");
     }
     switch (input.getPutAccess(name)) {
       case CLOSED -> {

@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.DeliveryId;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -195,6 +196,9 @@ public final class ChannelOperations implements ChannelListener {
     } else if (operation instanceof Operation.PeekValues peek) {
       peekValues(session, sequence, peek);
       return;
+    } else if (operation instanceof Operation.SetBuffer setting
+        && tryRefuseBuffer(sessionId, sequence, setting)) {
+      return;
     }
     Claim stuckClaim = channelChanges.findStuckClaim(operation);
     if (stuckClaim != null) {
@@ -221,6 +225,20 @@ public final class ChannelOperations implements ChannelListener {
             operation instanceof Operation.Postpone postpone
                 ? delayTimer.outageDelays.extendDelay(postpone)
                 : removeGrowth(operation)));
+  }
+
+  /** The leader decides this, because the rule for applying a logged request cannot change. */
+  private boolean tryRefuseBuffer(long sessionId, long sequence, Operation.SetBuffer setting) {
+    Channel channel = channelTable.findChannel(setting.channel());
+    if (channel == null || !channel.wouldDropDelayedPuts(setting.size())) {
+      return false;
+    }
+    String message =
+        "channel %s has more than %d values and delayed puts, so that size could drop some when they are due; take them first"
+            .formatted(setting.channel(), setting.size());
+    term.rejectRequest(
+        sessionId, sequence, new Result.Failed(FailureKind.FUNCTION_REJECTED, message));
+    return true;
   }
 
   /** Only the leader knows the present time and the hosts, so it logs the result. */
