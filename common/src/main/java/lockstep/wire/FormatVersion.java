@@ -16,7 +16,8 @@ package lockstep.wire;
  *       state.version} has reached the version. A leader that receives such a message first calls
  *       {@code raiseVersion}, because the message proves that the cluster has it.
  *   <li>A snapshot field: the same, both to write and to read it.
- *   <li>A message between nodes: once {@code ClusterDescriptor.version} has reached it.
+ *   <li>A message between nodes: once {@code ClusterDescriptor.version} has reached it. One that
+ *       nobody stores or forwards: also if the handshake of its connection offered the version.
  *   <li>A request of a client or an administrator: once the server has said that the cluster has
  *       reached it. The receiver may be a server of the previous release.
  *   <li>A message to a client: if it answers a new request, or the client's handshake offered the

@@ -46,6 +46,7 @@ public final class ControlPlane implements PeerEvents {
   private final PeerDirectory directory;
   private final FailureDetector failureDetector;
   private final ResourceMonitor resources;
+  private final TopicReports topicReports;
   private final StallGuard stallGuard;
   private final StalledNodes stalledNodes;
   private final WalCompactor compactor;
@@ -75,6 +76,7 @@ public final class ControlPlane implements PeerEvents {
     failureDetector =
         new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
     resources = new ResourceMonitor(loops, services);
+    topicReports = new TopicReports(services, resources::getTopicReading);
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);
@@ -92,6 +94,7 @@ public final class ControlPlane implements PeerEvents {
     }
     long tick = ++tickCount;
     failureDetector.handleTick();
+    topicReports.handleTick();
     detectStalledDisk();
     stalledNodes.handleTick(loop.nanoTime());
     if (tick % TICKS_PER_MAINTENANCE == 0) {
@@ -167,6 +170,11 @@ public final class ControlPlane implements PeerEvents {
   }
 
   @Override
+  public ControlMessage.TopicReport createTopicReport() {
+    return topicReports.createReport();
+  }
+
+  @Override
   public boolean checkObservation(int observerNodeId, Observation observation) {
     if (storage.isBehind(
         observation.boot().bootCounter(),
@@ -186,6 +194,7 @@ public final class ControlPlane implements PeerEvents {
 
   @Override
   public void handleLivenessChange(Peer peer) {
+    topicReports.handleTick();
     loops.executeOnAll(
         shardLoop -> {
           if (!peer.isAlive()) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lockstep.cluster.Route;
+import lockstep.cluster.TopicSpace;
 import lockstep.memory.TopicPressure;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TopicName;
@@ -19,16 +20,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the topics of a node within their disk budget, which ends before a shortage: it is four
- * fifths of the space that they could take until then, and at most {@code max-topic-size}. Runs on
- * the control loop.
+ * Computes the disk budget of a node's topics, which ends before a shortage: it is four fifths of
+ * the space that they could take until then, and at most {@code max-topic-size}. Runs on the
+ * control loop.
+ *
+ * <p>Puts are refused by the space that topics have now. Values are evicted only by a {@link
+ * DiskSurvey}, which also counts the space of a quarantine and of unchosen files.
  */
 public final class TopicBudget {
-  private static final int BUDGET_PERCENT = 80;
-
-  /** From this share of the budget on, the values that all subscriptions have acknowledged go. */
-  private static final int EVICTION_PERCENT = 85;
-
   /** Refused puts resume below this share. */
   private static final int RESUME_PERCENT = 95;
 
@@ -38,20 +37,27 @@ public final class TopicBudget {
    * One sample of the node's topics.
    *
    * @param retainedBytes the size of the segments that its replicas refer to
+   * @param evictionBytes the size above which values must go, or {@link Long#MAX_VALUE} unless the
+   *     node is near that size and has confirmed it
+   * @param needsSpace whether topics would be above that size without the space of inactive files
    */
   public record Reading(
       long retainedBytes,
       long unacknowledgedBytes,
       long budgetBytes,
+      long evictionBytes,
+      boolean needsSpace,
       List<DamagedBlock> damagedBlocks) {}
 
   private final ShardLoops loops;
   private final NodeServices services;
-  private volatile Reading reading = new Reading(0, 0, 0, List.of());
+  private final DiskSurvey survey;
+  private volatile Reading reading = new Reading(0, 0, 0, Long.MAX_VALUE, false, List.of());
 
   TopicBudget(ShardLoops loops, NodeServices services) {
     this.loops = loops;
     this.services = services;
+    survey = new DiskSurvey(services);
   }
 
   /** Thread-safe. */
@@ -74,27 +80,39 @@ public final class TopicBudget {
       damagedBlocks.addAll(usage.damagedBlocks());
       lagging = usage.retained().lagBytes() > lagging.lagBytes() ? usage.retained() : lagging;
     }
-    // The WAL may have to grow to its least budget, which it does without asking.
     long walBytes = services.wal().getEndPosition() - services.wal().getStartPosition();
-    long availableBytes = Math.max(0, storedBytes + spareDiskBytes);
-    availableBytes -=
-        Math.min(availableBytes / 2, Math.max(0, services.options().minWalBytes() - walBytes));
-    long budgetBytes =
-        Math.min(
-            services.options().limits().maxTopicBytes(), availableBytes / 100 * BUDGET_PERCENT);
-    reading = new Reading(retainedBytes, unacknowledgedBytes, budgetBytes, damagedBlocks);
-    publishPressure(lagging.laggingFeed());
+    // This is too low while a replica has not read its manifest, or has forgotten deleted files.
+    long estimatedBytes = computeDiskBudget(storedBytes + walBytes + spareDiskBytes);
+    survey.handleTick(/* isNeeded= */ retainedBytes > estimatedBytes / 2);
+    long maxBytes = services.options().limits().maxTopicBytes();
+    long usableBudget = computeDiskBudget(survey.findUsableBytes().orElse(Long.MAX_VALUE));
+    long totalBudget = computeDiskBudget(survey.findTotalBytes().orElse(Long.MAX_VALUE));
+    long evictionBytes = TopicSpace.computeEvictionBytes(Math.min(maxBytes, totalBudget));
+    long diskBudget = survey.findUsableBytes().isPresent() ? usableBudget : estimatedBytes;
+    reading =
+        new Reading(
+            retainedBytes,
+            unacknowledgedBytes,
+            Math.min(maxBytes, diskBudget),
+            retainedBytes > evictionBytes / 4 * 3 ? evictionBytes : Long.MAX_VALUE,
+            retainedBytes > TopicSpace.computeEvictionBytes(usableBudget),
+            damagedBlocks);
+    publishPressure(Math.min(maxBytes, usableBudget), lagging.laggingFeed());
     services.admission().setTopicPressures(findPressuresByShard());
   }
 
-  private void publishPressure(@Nullable ObjectName laggingFeed) {
+  private long computeDiskBudget(long usableBytes) {
+    return TopicSpace.computeBudgetBytes(usableBytes, services.options().minWalBytes());
+  }
+
+  private void publishPressure(long budgetBytes, @Nullable ObjectName laggingFeed) {
     TopicPressure previous = services.directory().getTopicPressure();
     boolean wasFull = previous != null && previous.isFull();
-    double percent = 100.0 * reading.retainedBytes() / Math.max(1, reading.budgetBytes());
+    double percent = 100.0 * reading.retainedBytes() / Math.max(1, budgetBytes);
     boolean isFull = percent >= (wasFull ? RESUME_PERCENT : 100);
     int nodeId = services.directory().getOwnNodeId();
     TopicPressure pressure =
-        percent < EVICTION_PERCENT
+        !isFull && reading.retainedBytes() <= reading.evictionBytes()
             ? null
             : new TopicPressure(
                 nodeId,

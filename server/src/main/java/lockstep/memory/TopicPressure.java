@@ -3,8 +3,8 @@ package lockstep.memory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics of node {@code nodeId} have nearly used up their disk budget, so its shards delete the
- * values that every subscription has acknowledged.
+ * The topics of node {@code nodeId} have nearly used up their disk budget, so it keeps no deleted
+ * files. A leader of version 4 also evicts values because of it.
  *
  * @param isFull whether they have used it up, so that its shards refuse puts on topics
  * @param laggingSubscription describes the one with the largest backlog there, if there is any

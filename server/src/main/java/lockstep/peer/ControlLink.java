@@ -1,5 +1,9 @@
 package lockstep.peer;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayDeque;
 import lockstep.peer.ControlMessage.Observation;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.time.Timeouts;
@@ -35,6 +39,12 @@ final class ControlLink implements PeerConnection.Listener {
   private final Listener listener;
   private final PeerConnection connection;
   private @Nullable MessageSender<ControlMessage> sender;
+
+  /** When each unanswered ping was sent. */
+  private final ArrayDeque<Long> pingTimesNanos = new ArrayDeque<>();
+
+  /** The report that belongs to the next pong. */
+  private ControlMessage.@Nullable TopicReport topicReport;
 
   private int silentTickCount;
   private boolean isAnswering;
@@ -88,6 +98,9 @@ final class ControlLink implements PeerConnection.Listener {
   }
 
   void sendPing() {
+    if (sender != null) {
+      pingTimesNanos.add(loop.nanoTime());
+    }
     send(
         new ControlMessage.Ping(
             events.getSyncedPosition(),
@@ -120,6 +133,8 @@ final class ControlLink implements PeerConnection.Listener {
       ControlMessage message = ControlMessage.CODEC.read(frame);
       if (message instanceof Pong pong) {
         handlePong(pong);
+      } else if (message instanceof ControlMessage.TopicReport report) {
+        topicReport = report;
       } else {
         events.handleMessage(peer.getNodeId(), message);
       }
@@ -127,6 +142,7 @@ final class ControlLink implements PeerConnection.Listener {
   }
 
   private void handlePong(Pong pong) {
+    recordTopicReport();
     for (Observation observation : pong.observations()) {
       if (!events.checkObservation(peer.getNodeId(), observation)) {
         return;
@@ -140,6 +156,24 @@ final class ControlLink implements PeerConnection.Listener {
     }
     isAnswering = true;
     listener.handlePong(this, pong);
+  }
+
+  private void recordTopicReport() {
+    long nowNanos = loop.nanoTime();
+    long pingNanos = requireNonNullElse(pingTimesNanos.poll(), nowNanos);
+    peer.setTopicSample(
+        topicReport == null
+            ? null
+            : new Peer.TopicSample(
+                topicReport,
+                new ClusterClock.Sample(
+                    topicReport.wallMillis(),
+                    // Both clocks round down.
+                    1 + NANOSECONDS.toMillis(nowNanos - pingNanos),
+                    loop.currentTimeMillis(),
+                    nowNanos),
+                pingNanos));
+    topicReport = null;
   }
 
   @Override

@@ -6,6 +6,7 @@ import lockstep.cluster.NodeLoad;
 import lockstep.cluster.PlacementChange;
 import lockstep.cluster.Route;
 import lockstep.evaluation.StalledCalls;
+import lockstep.memory.EvictionOffer;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
 import lockstep.peer.PeerHello.Boot;
@@ -79,6 +80,20 @@ public sealed interface ControlMessage {
   /** Busy keys of a shard that the sender leads. */
   @Tag(190)
   record Keys(KeyReport report) implements ControlMessage {}
+
+  /**
+   * Precedes each {@link Pong} if the handshake of both nodes has offered version 5.
+   *
+   * @param wallMillis the sender's own wall clock
+   * @param budgetBytes the sender's disk budget for topics
+   * @param evictionBytes the size of its segments above which values must go, or {@link
+   *     Long#MAX_VALUE} unless it is near that size and has confirmed it
+   * @param offers those of the shards that the sender leads
+   */
+  @Tag(210)
+  record TopicReport(
+      long wallMillis, long budgetBytes, long evictionBytes, List<EvictionOffer> offers)
+      implements ControlMessage {}
 
   /** A node reported in {@code boot} that its log was durable below {@code syncedPosition}. */
   record Observation(Boot boot, long syncedPosition) {}

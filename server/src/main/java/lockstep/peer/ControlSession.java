@@ -6,6 +6,7 @@ import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
 import lockstep.peer.PeerHello.Boot;
 import lockstep.transport.MessageSender;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 
 /**
@@ -20,17 +21,21 @@ public final class ControlSession implements InboundSession {
   private final LongConsumer positionObserver;
   private final PeerDirectory directory;
   private final PeerEvents events;
+  private final boolean sendsTopicReports;
   private boolean hasSentRoutes;
 
   public ControlSession(
       MessageSender<ControlMessage> sender,
-      Boot boot,
+      PeerHello hello,
       PeerPositions positions,
       PeerDirectory directory,
       PeerEvents events) {
     this.sender = sender;
 
-    this.boot = boot;
+    boot = hello.boot();
+    sendsTopicReports =
+        Math.min(hello.versions().newest(), directory.getPeerVersions().newest())
+            >= FormatVersion.VERSION_5;
     this.positions = positions;
     this.directory = directory;
     this.events = events;
@@ -63,6 +68,9 @@ public final class ControlSession implements InboundSession {
       // replaced them.
       hasSentRoutes = true;
       sender.send(new ControlMessage.Routes(events.getRoutes()));
+    }
+    if (sendsTopicReports) {
+      sender.send(events.createTopicReport());
     }
     sender.send(
         new Pong(

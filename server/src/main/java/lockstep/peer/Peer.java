@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the failure detector knows of another node. The control loop writes; any thread reads. */
 public final class Peer {
+  /** A {@code report} that was made after {@code requestedNanos}, and the clock in it. */
+  public record TopicSample(
+      ControlMessage.TopicReport report, ClusterClock.Sample clock, long requestedNanos) {}
+
   private final int nodeId;
   private final Address address;
 
@@ -20,6 +24,7 @@ public final class Peer {
   private volatile boolean isDegraded;
   private volatile @Nullable ResourcePressure pressure;
   private volatile @Nullable TopicPressure topicPressure;
+  private volatile @Nullable TopicSample topicSample;
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
@@ -102,6 +107,15 @@ public final class Peer {
 
   @Nullable TopicPressure getTopicPressure() {
     return isAlive ? topicPressure : null;
+  }
+
+  /** Returns null if the peer is down, or its release sends no report. */
+  public @Nullable TopicSample getTopicSample() {
+    return isAlive ? topicSample : null;
+  }
+
+  void setTopicSample(@Nullable TopicSample sample) {
+    topicSample = sample;
   }
 
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */

@@ -12,6 +12,8 @@ public interface PeerEvents {
 
   List<Route> getRoutes();
 
+  ControlMessage.TopicReport createTopicReport();
+
   /** Returns whether this node's disk is consistent with {@code observation}. */
   boolean checkObservation(int observerNodeId, Observation observation);
 

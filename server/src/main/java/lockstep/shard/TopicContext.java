@@ -2,6 +2,7 @@ package lockstep.shard;
 
 import java.util.List;
 import java.util.function.Consumer;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.TopicPressure;
 import lockstep.shard.topic.Feed;
 import lockstep.storage.TopicBlock;
@@ -9,8 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader of topics needs from its node. */
 public interface TopicContext {
-  /** Returns the time since 1970. It decides retention and seeks, and no safety property. */
+  /** Returns the cluster's time since 1970, which new values get and seeks compare with. */
   long currentTimeMillis();
+
+  /** Returns a time since 1970 that has certainly been reached, by which retention ends. */
+  long getExpiryMillis();
+
+  EvictionTable getEvictionTable();
 
   /**
    * Reads {@code range} once its blocks have committed, and calls {@code onRead} on the loop,

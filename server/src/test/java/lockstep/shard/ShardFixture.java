@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ClientMessage.SessionNonce;
 import lockstep.protocol.ObjectName;
@@ -34,6 +35,7 @@ final class ShardFixture {
   final ScriptedEvaluator evaluator = new ScriptedEvaluator();
   final StateMachineFactory factory;
   final Map<Integer, ResourcePressure> pressures = new HashMap<>();
+  final EvictionTable evictions;
   final List<TestShard> shards = new ArrayList<>();
   final ArrayDeque<Envelope> messagesInFlight = new ArrayDeque<>();
   final List<Envelope> sentMessages = new ArrayList<>();
@@ -53,6 +55,7 @@ final class ShardFixture {
   ShardFixture(int shardCount, ShardOptions options) {
     factory = new ShardStateMachineFactory(options, evaluator);
     tickInterval = Duration.ofNanos(options.timeouts().getShardTickNanos());
+    evictions = new EvictionTable(options.timeouts());
     this.shardCount = shardCount;
     for (int index = 0; index < shardCount; index++) {
       shards.add(new TestShard(this, index));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.TopicPressure;
 import lockstep.shard.topic.Feed;
 import lockstep.storage.TopicBlock;
@@ -52,6 +53,16 @@ final class TestTopicFiles implements TopicContext {
   @Override
   public long currentTimeMillis() {
     return 1_000_000_000_000L + TimeUnit.NANOSECONDS.toMillis(fixture.nowNanos);
+  }
+
+  @Override
+  public long getExpiryMillis() {
+    return currentTimeMillis();
+  }
+
+  @Override
+  public EvictionTable getEvictionTable() {
+    return fixture.evictions;
   }
 
   @Override

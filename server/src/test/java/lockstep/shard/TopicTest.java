@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.ResourcePressure;
-import lockstep.memory.TopicPressure;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -262,7 +263,7 @@ class TopicTest {
     putValues(200, null);
     assertThat(drainFeed()).isEqualTo(200);
     putValues(200, null);
-    files.pressure = new TopicPressure(0, false, null);
+    fixture.evictions.setDiskLimits(List.of(new EvictionTable.DiskLimit(0, Set.of(SHARD))));
     fixture.advanceTime(Duration.ofSeconds(3));
 
     seek(new TopicRequest.Seek(TopicRequest.EARLIEST));

@@ -14,8 +14,10 @@ import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
 import lockstep.exchange.InboundSession;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.LoadScheduler;
 import lockstep.network.NetworkLoop;
+import lockstep.peer.ClusterClock;
 import lockstep.peer.ControlMessage;
 import lockstep.peer.ControlSession;
 import lockstep.peer.PeerDirectory;
@@ -86,6 +88,8 @@ public final class ClusterNode {
             storage.getSegments(),
             storage.getUnchosenFiles(),
             admission,
+            new EvictionTable(options.timeouts()),
+            new ClusterClock(),
             new TransferBudget(environment.controlLoop().nanoTime()),
             TransferBudget.createForCatchUp(environment.controlLoop().nanoTime()),
             new LoadScheduler(
@@ -144,6 +148,6 @@ public final class ClusterNode {
   public InboundSession openControlSession(Connection connection, PeerHello hello) {
     MessageSender<ControlMessage> sender =
         new MessageSender<>(services.environment().controlLoop(), connection, ControlMessage.CODEC);
-    return new ControlSession(sender, hello.boot(), positions, services.directory(), control);
+    return new ControlSession(sender, hello, positions, services.directory(), control);
   }
 }

@@ -8,8 +8,10 @@ import lockstep.cluster.TransferBudget;
 import lockstep.environment.NodeEnvironment;
 import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.LoadScheduler;
 import lockstep.memory.MemoryBudget;
+import lockstep.peer.ClusterClock;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.RestartProver;
 import lockstep.peer.ShardReachability;
@@ -45,6 +47,8 @@ public record NodeServices(
     SegmentStore segments,
     UnchosenFiles unchosenFiles,
     WriteAdmission admission,
+    EvictionTable evictions,
+    ClusterClock clock,
     TransferBudget transferBudget,
     TransferBudget catchUpBudget,
     LoadScheduler loads,

@@ -73,9 +73,9 @@ public final class ReplicaContext {
     return nowNanos;
   }
 
-  /** Returns the time since 1970, which can jump. */
+  /** Returns the cluster's time since 1970, which can jump. */
   public long currentTimeMillis() {
-    return loop.currentTimeMillis();
+    return services.clock().getTimeMillis(loop.currentTimeMillis(), loop.nanoTime());
   }
 
   /** Returns how long the current message or task has kept the loop. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import lockstep.cluster.TransferBudget;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.TopicPressure;
 import lockstep.replica.context.ReplicaContext;
 import lockstep.shard.TopicContext;
@@ -18,6 +19,16 @@ public record LeaderTopicContext(
   @Override
   public long currentTimeMillis() {
     return context.currentTimeMillis();
+  }
+
+  @Override
+  public long getExpiryMillis() {
+    return context.getServices().clock().getExpiryMillis();
+  }
+
+  @Override
+  public EvictionTable getEvictionTable() {
+    return context.getServices().evictions();
   }
 
   @Override

@@ -14,8 +14,10 @@ import lockstep.environment.NodeLifecycle;
 import lockstep.environment.NodeOptions;
 import lockstep.exchange.Exchange;
 import lockstep.exchange.LoopPort;
+import lockstep.memory.EvictionTable;
 import lockstep.memory.LoadScheduler;
 import lockstep.memory.MemoryBudget;
+import lockstep.peer.ClusterClock;
 import lockstep.peer.PeerDirectory;
 import lockstep.peer.PeerHello;
 import lockstep.resource.DiskThresholds;
@@ -106,6 +108,8 @@ public final class InlineContexts {
             new SegmentStore(disk, 1),
             null,
             admission,
+            new EvictionTable(Timeouts.DEFAULTS),
+            new ClusterClock(),
             new TransferBudget(0),
             null,
             new LoadScheduler(serialLoadExecutor, 4, maxStateBytes),

@@ -1,8 +1,11 @@
 package lockstep.shard.leader.access;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -38,11 +41,24 @@ public final class QuotaGuard {
   /** More than a shard stores between two measurements. */
   private static final long AMPLE_BYTES = 64L << 20;
 
+  /** From this fraction on, the shards measure whether topics must give way. */
+  private static final int FILLING_DIVISOR = 4;
+
+  /**
+   * This shard's part of a quota that has little room by the estimate.
+   *
+   * @param evictionBytes the usage above which topics delete their acknowledged values
+   * @param otherBytes the last measurement without {@code partitions}
+   */
+  public record FillingQuota(
+      String prefix, long evictionBytes, long otherBytes, List<Partition> partitions) {}
+
   private final AccessTable table;
   private final Creations creations;
   private final IntArrayList pendingIndexes = new IntArrayList();
   private List<Quota> quotas = List.of();
   private long[] localBytes = {};
+  private long[] localBytesWithoutTopics = {};
   private long[] remoteBytes = {};
   private long[] admittedBytes = {};
 
@@ -108,6 +124,7 @@ public final class QuotaGuard {
                     * (channel.countAllValues() + channel.getParkedWriteCount()));
       }
     }
+    localBytesWithoutTopics = localBytes.clone();
     for (Partition partition : creations.topicTable().getPartitions()) {
       addLocalBytes(partition.getName(), partition.countBytes());
     }
@@ -164,6 +181,36 @@ public final class QuotaGuard {
 
   private boolean isNearlyFull(int index) {
     return estimateFreeBytes(index) <= quotas.get(index).maxBytes() / NEARLY_FULL_DIVISOR;
+  }
+
+  public List<FillingQuota> listFillingQuotas() {
+    Map<Integer, FillingQuota> quotasByIndex = new LinkedHashMap<>();
+    for (int index = 0; index < quotas.size(); index++) {
+      long maxBytes = quotas.get(index).maxBytes();
+      if (estimateFreeBytes(index) <= maxBytes / FILLING_DIVISOR) {
+        quotasByIndex.put(
+            index,
+            new FillingQuota(
+                quotas.get(index).prefix(),
+                maxBytes - maxBytes / NEARLY_FULL_DIVISOR,
+                localBytesWithoutTopics[index],
+                new ArrayList<>()));
+      }
+    }
+    if (quotasByIndex.isEmpty()) {
+      return List.of();
+    }
+    for (Partition partition : creations.topicTable().getPartitions()) {
+      for (int index = findQuota(partition.getName());
+          index != PrefixIndex.NONE;
+          index = findOuterQuota(index)) {
+        FillingQuota quota = quotasByIndex.get(index);
+        if (quota != null) {
+          quota.partitions().add(partition);
+        }
+      }
+    }
+    return List.copyOf(quotasByIndex.values());
   }
 
   /** Admits the growth of {@code operation}, or returns why a quota refuses it. */

@@ -280,7 +280,7 @@ public final class TopicLeader {
   }
 
   public void handleTick() {
-    if (table.getPartitions().isEmpty() || tickCount++ % TICKS_PER_CHECK != 0) {
+    if (tickCount++ % TICKS_PER_CHECK != 0) {
       return;
     }
     stampValues();
