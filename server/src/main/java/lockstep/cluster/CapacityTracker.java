@@ -15,8 +15,9 @@ import lockstep.raft.Member;
  * replica, so a learner takes its room before it has received anything.
  *
  * <p>A replica goes only to a node whose state then stays within 15/16 of {@code max-state-size},
- * and whose disk keeps 9/8 of its reserve. A move for balance alone leaves an eighth of both free.
- * A returning node gives up the replicas that have outgrown its heap.
+ * whose disk keeps 9/8 of its reserve, and whose topics need no eviction. A move for balance alone
+ * leaves an eighth of each free. A returning node gives up the replicas that have outgrown its
+ * heap.
  */
 public final class CapacityTracker {
   /** A node needs disk for this many snapshots besides the current one of each replica. */
@@ -40,41 +41,57 @@ public final class CapacityTracker {
   private static final double MAX_LAG_RATIO = 1.0 / 16;
 
   /** What a set of replicas needs. */
-  private record Usage(long heapBytes, long fileBytes, long maxSnapshotBytes) {
-    static final Usage ZERO = new Usage(0, 0, 0);
+  private record Usage(long heapBytes, long snapshotBytes, long maxSnapshotBytes, long topicBytes) {
+    static final Usage ZERO = new Usage(0, 0, 0, 0);
 
     static Usage of(ReplicaSize size) {
       return new Usage(
-          size.heapBytes(), size.snapshotBytes() + size.topicBytes(), size.snapshotBytes());
+          size.heapBytes(), size.snapshotBytes(), size.snapshotBytes(), size.topicBytes());
     }
 
     Usage add(Usage other) {
       return new Usage(
           heapBytes + other.heapBytes,
-          fileBytes + other.fileBytes,
-          Math.max(maxSnapshotBytes, other.maxSnapshotBytes));
+          snapshotBytes + other.snapshotBytes,
+          Math.max(maxSnapshotBytes, other.maxSnapshotBytes),
+          topicBytes + other.topicBytes);
+    }
+
+    /** Returns the larger of each size. */
+    Usage selectMaximum(Usage other) {
+      return new Usage(
+          Math.max(heapBytes, other.heapBytes),
+          Math.max(snapshotBytes, other.snapshotBytes),
+          Math.max(maxSnapshotBytes, other.maxSnapshotBytes),
+          Math.max(topicBytes, other.topicBytes));
+    }
+
+    long getStateDiskBytes() {
+      return snapshotBytes + MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes;
     }
 
     long getDiskBytes() {
-      return fileBytes + MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes;
+      return getStateDiskBytes() + topicBytes;
     }
   }
 
   private final Map<Integer, NodeCapacity> capacitiesByNode;
+  private final Map<Integer, Long> topicBudgetsByNode;
   private final Map<Integer, Usage> usageByShard = new HashMap<>();
   private final Map<Integer, Usage> reportedUsageByNode = new HashMap<>();
   private final Map<Integer, Usage> plannedUsageByNode = new HashMap<>();
 
-  CapacityTracker(Map<Integer, NodeCapacity> capacitiesByNode, List<Route> routes) {
+  CapacityTracker(
+      Map<Integer, NodeCapacity> capacitiesByNode,
+      Map<Integer, Long> topicBudgetsByNode,
+      List<Route> routes) {
+    this.topicBudgetsByNode = topicBudgetsByNode;
     this.capacitiesByNode = capacitiesByNode;
     capacitiesByNode.forEach(
         (nodeId, capacity) -> {
           for (ReplicaSize size : capacity.replicas()) {
             reportedUsageByNode.merge(nodeId, Usage.of(size), Usage::add);
-            usageByShard.merge(
-                size.shard(),
-                Usage.of(size),
-                (first, second) -> first.heapBytes() > second.heapBytes() ? first : second);
+            usageByShard.merge(size.shard(), Usage.of(size), Usage::selectMaximum);
           }
         });
     for (Route route : routes) {
@@ -88,17 +105,36 @@ public final class CapacityTracker {
 
   /**
    * Returns whether {@code nodeId} can take a replica of {@code shard} without lasting resource
-   * pressure.
+   * pressure, and without evicting values of topics.
    */
   boolean hasRoom(int nodeId, int shard, boolean isRepair) {
     NodeCapacity capacity = capacitiesByNode.getOrDefault(nodeId, NodeCapacity.UNKNOWN);
-    long diskBytes =
-        capacity.spareDiskBytes()
-            + reportedUsageByNode.getOrDefault(nodeId, Usage.ZERO).getDiskBytes();
+    Usage reported = reportedUsageByNode.getOrDefault(nodeId, Usage.ZERO);
+    long diskBytes = capacity.spareDiskBytes() + reported.getDiskBytes();
     double fillRatio = isRepair ? 1 : BALANCING_FILL_RATIO;
     Usage usage = getUsageWith(nodeId, shard);
     return usage.heapBytes() < Math.min(fillRatio, RESUME_FILL_RATIO) * capacity.maxStateBytes()
-        && usage.getDiskBytes() < fillRatio * diskBytes;
+        && usage.getDiskBytes() < fillRatio * diskBytes
+        && usage.topicBytes()
+            <= fillRatio
+                * TopicSpace.computeEvictionBytes(
+                    estimateTopicBudget(
+                        nodeId,
+                        shard,
+                        diskBytes - reported.getStateDiskBytes(),
+                        diskBytes - usage.getStateDiskBytes()));
+  }
+
+  /**
+   * Returns the budget of {@code nodeId} once snapshots have reduced the space for topics from
+   * {@code spaceBytes} to {@code remainingBytes}. A {@code shard} without topics takes only space.
+   */
+  private long estimateTopicBudget(int nodeId, int shard, long spaceBytes, long remainingBytes) {
+    long diskBudget = TopicSpace.computeBudgetBytes(remainingBytes, /* minWalBytes= */ 0);
+    Long budget = topicBudgetsByNode.get(nodeId);
+    return budget == null || usageByShard.getOrDefault(shard, Usage.ZERO).topicBytes() == 0
+        ? diskBudget
+        : Math.min(diskBudget, (long) (budget * Math.min(1, (double) remainingBytes / spaceBytes)));
   }
 
   /** Returns whether the heap of {@code nodeId} is known to be too small for all its members. */

@@ -66,16 +66,21 @@ public final class ReplicaPlanner {
    * shards of a node under resource pressure precede them.
    *
    * @param loads the utilization of each shard
+   * @param topicBudgetsByNode the disk budget for topics of each node that has reported it
    */
   public static List<PlacementChange> planChanges(
       int replicaCount,
       List<NodeCondition> nodes,
       List<Route> routes,
       List<Double> loads,
-      Map<Integer, NodeCapacity> capacitiesByNode) {
+      Map<Integer, NodeCapacity> capacitiesByNode,
+      Map<Integer, Long> topicBudgetsByNode) {
     ReplicaPlanner planner =
         new ReplicaPlanner(
-            replicaCount, nodes, routes, new CapacityTracker(capacitiesByNode, routes));
+            replicaCount,
+            nodes,
+            routes,
+            new CapacityTracker(capacitiesByNode, topicBudgetsByNode, routes));
     routes.forEach(route -> getNodeIds(route).forEach(nodeId -> planner.addToCount(nodeId, 1)));
     List<Route> available = new ArrayList<>(routes);
     available.removeIf(route -> route.leader() == null);

@@ -51,6 +51,7 @@ final class Balancer {
   private final PeerDirectory directory;
   private final FailureDetector links;
   private final long replacementDelayNanos;
+  private final ResourceMonitor resources;
   private final LoadMonitor monitor;
   private final MoveBudget budget = new MoveBudget();
 
@@ -77,6 +78,7 @@ final class Balancer {
     this.backgroundExecutor = services.environment().backgroundExecutor();
     this.loops = loops;
     this.services = services;
+    this.resources = resources;
     this.links = links;
     directory = services.directory();
     replacementDelayNanos = services.options().replacementDelay().toNanos();
@@ -196,11 +198,12 @@ final class Balancer {
     List<Route> routes = services.routes().getRoutes();
     List<ShardLoad> loads = monitor.getShardLoads();
     Map<Integer, NodeCapacity> capacities = monitor.getCapacitiesByNode();
+    Map<Integer, Long> topicBudgets = getTopicBudgetsByNode();
     LeaderPlanner leaderPlanner = createLeaderPlanner(nodes);
     backgroundExecutor.execute(
         () -> {
           List<PlacementChange> changes =
-              planChanges(nodes, routes, loads, capacities, leaderPlanner);
+              planChanges(nodes, routes, loads, capacities, topicBudgets, leaderPlanner);
           loop.execute(
               () -> {
                 isPlanning = false;
@@ -209,11 +212,24 @@ final class Balancer {
         });
   }
 
+  private Map<Integer, Long> getTopicBudgetsByNode() {
+    Map<Integer, Long> budgets = new HashMap<>();
+    budgets.put(directory.getOwnNodeId(), resources.getTopicReading().budgetBytes());
+    for (Peer peer : directory.getPeers()) {
+      Peer.TopicSample sample = peer.getTopicSample();
+      if (sample != null) {
+        budgets.put(peer.getNodeId(), sample.report().budgetBytes());
+      }
+    }
+    return budgets;
+  }
+
   private List<PlacementChange> planChanges(
       List<NodeCondition> nodes,
       List<Route> routes,
       List<ShardLoad> loads,
       Map<Integer, NodeCapacity> capacities,
+      Map<Integer, Long> topicBudgets,
       LeaderPlanner leaderPlanner) {
     List<Double> utilizations = loads.stream().map(ShardLoad::utilization).toList();
     // A returning node must be checked as soon as it reports its replicas, before it catches up.
@@ -227,7 +243,8 @@ final class Balancer {
               nodes,
               routes,
               utilizations,
-              capacities);
+              capacities,
+              topicBudgets);
       if (!changes.isEmpty()) {
         return changes;
       }

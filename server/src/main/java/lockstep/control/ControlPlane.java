@@ -111,7 +111,7 @@ public final class ControlPlane implements PeerEvents {
     }
     if (tick % TICKS_PER_WAL_TICK == 0) {
       services.wal().handleTick();
-      quarantineCleaner.handleTick();
+      quarantineCleaner.handleTick(resources.getTopicReading().needsSpace());
     }
     if (tick % TICKS_PER_FILE_COUNT == 0 && services.unchosenFiles().getFileCount() > 0) {
       services.runInBackground(services.unchosenFiles()::countFiles);

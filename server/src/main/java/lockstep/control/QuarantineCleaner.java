@@ -51,8 +51,11 @@ final class QuarantineCleaner {
     return peer != null && peer.isAlive() && peer.getIncarnation() == member.incarnation();
   }
 
-  void handleTick() {
-    boolean isSpaceNeeded = services.admission().takeRefusal();
+  /**
+   * {@code topicsNeedSpace} is whether topics nearly fill the budget that the quarantine leaves.
+   */
+  void handleTick(boolean topicsNeedSpace) {
+    boolean isSpaceNeeded = services.admission().takeRefusal() || topicsNeedSpace;
     // A shard without a leader may need the quarantined files for a forced recovery.
     if (hasQuarantine
         && services.routes().getRoutes().stream()

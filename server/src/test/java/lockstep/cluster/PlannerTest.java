@@ -169,7 +169,7 @@ class PlannerTest {
           node.nodeId(),
           new NodeCapacity(maxStateBytes, maxStateBytes * 3 / 2, spareDiskBytes, sizes));
     }
-    return ReplicaPlanner.planChanges(replicaCount, nodes, routes, loads, capacities);
+    return ReplicaPlanner.planChanges(replicaCount, nodes, routes, loads, capacities, Map.of());
   }
 
   private void runUntilSettled() {
@@ -223,7 +223,7 @@ class PlannerTest {
       capacities.put(
           node.nodeId(), new NodeCapacity(limitBytes, 2 * limitBytes, spareDiskBytes, sizes));
     }
-    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities)).isEmpty();
+    assertThat(ReplicaPlanner.planChanges(3, nodes, routes, loads, capacities, Map.of())).isEmpty();
   }
 
   @Test

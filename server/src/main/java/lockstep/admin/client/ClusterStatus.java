@@ -212,8 +212,15 @@ public record ClusterStatus(
                 routes,
                 Collections.nCopies(shards.size(), 0.0),
                 nodeStatuses.values().stream()
-                    .collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getCapacity)))
+                    .collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getCapacity)),
+                nodeStatuses.values().stream()
+                    .collect(Collectors.toMap(NodeStatus::nodeId, ClusterStatus::getTopicBudget)))
             .isEmpty();
+  }
+
+  private static long getTopicBudget(NodeStatus status) {
+    NodeHealth health = status.health();
+    return health == null ? 0 : health.topics().budgetBytes();
   }
 
   private static NodeCapacity getCapacity(NodeStatus status) {
