@@ -11,9 +11,9 @@
     transaction, follows the client's earlier puts and takes. That matters for a full dropping or
     sliding buffer, in which an earlier take makes room.
   - A later operation can pass a transaction or an alts! that has not returned, and a transaction can
-    pass such a poll!. A transaction's put can pass the takes of consume. A transaction that captures
-    channels of several clients follows the operations of only one. Any operation can pass a take
-    whose value would not fit in the client's memory budget.
+    pass such a poll!. A transaction that captures channels of several clients follows the
+    operations of only one. Any operation can pass a take whose value would not fit in the client's
+    memory budget.
   - Puts beyond 7,168 or 8 MiB on one shard wait in the client, as do puts that a shortage of disk or
     heap refuses. Later operations wait for them, until a round trip has shown that they have no
     room. Then takes, poll!, get-stats, peek-values and set-buffer! pass them. offer! returns nil, or

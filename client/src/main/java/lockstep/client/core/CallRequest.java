@@ -25,7 +25,21 @@ final class CallRequest extends Request {
    */
   private static final int MAX_REDIRECT_COUNT = 2;
 
+  // The calls of checkForFullChannel, since the request was sent, at which it is abandoned.
+  private static final int FIRST_ROOM_CHECK_COUNT = 2;
+  private static final int LAST_ROOM_CHECK_COUNT = 8;
+
   final boolean failsFast;
+
+  // The neighbours in the CallList.
+  @Nullable CallRequest olderCall;
+  @Nullable CallRequest newerCall;
+
+  private boolean isStarted;
+  private int roomCheckCount;
+
+  /** Whether the request was abandoned only to learn whether it waits for room. */
+  private boolean isRoomCheckPending;
 
   /** Whether the transaction may not need the shard of any one of its keys. */
   private final boolean canUseAnyOrigin;
@@ -66,7 +80,7 @@ final class CallRequest extends Request {
     remainingRedirectCount = handler.areKeysPredicted() ? MAX_REDIRECT_COUNT : 0;
   }
 
-  private Operation.Transact getTransact() {
+  Operation.Transact getTransact() {
     return (Operation.Transact) getOperation();
   }
 
@@ -105,6 +119,8 @@ final class CallRequest extends Request {
   void start() {
     Operation.Transact transact = getTransact();
     UnfinishedCalls calls = router.unfinishedCalls;
+    isStarted = true;
+    router.calls.addCall(this);
     if (transact.isOrdered()) {
       ObjectName key = transact.keys().get(0);
       keyBatch = calls.addCall(key);
@@ -132,6 +148,25 @@ final class CallRequest extends Request {
     }
     if (movedKeyBatch != null) {
       router.unfinishedCalls.removeCall(movedKeyBatch);
+    }
+    if (isStarted) {
+      router.removeCall(this);
+    }
+  }
+
+  /**
+   * Called periodically while the client closes. Only the answer to an abandon tells whether a
+   * transaction waits for room, so one that does not is then submitted again.
+   */
+  void checkForFullChannel() {
+    Operation.Transact transact = getTransact();
+    boolean canPut = transact.areKeysPredicted() || !transact.putChannels().isEmpty();
+    if (canPut && !transact.isOrdered() && isAwaitingAnswer() && !isAbandoned()) {
+      roomCheckCount++;
+      if (roomCheckCount == FIRST_ROOM_CHECK_COUNT || roomCheckCount == LAST_ROOM_CHECK_COUNT) {
+        isRoomCheckPending = true;
+        cancelOnLoop();
+      }
     }
   }
 
@@ -219,7 +254,14 @@ final class CallRequest extends Request {
 
   @Override
   protected void handleResult(Result result) {
-    if (result instanceof Result.RejectedAfterRun rejected) {
+    boolean wasChecked = isRoomCheckPending && isHandlerPending();
+    isRoomCheckPending = false;
+    if (wasChecked) {
+      clearAbandonment();
+    }
+    if (wasChecked && result instanceof Result.NotApplied) {
+      submitToShard();
+    } else if (result instanceof Result.RejectedAfterRun rejected) {
       setOperation(getTransact().withRecordedValues(rejected.values()));
       reportRecordedValues(rejected.values());
       handleResult(rejected.rejection());
@@ -271,8 +313,6 @@ final class CallRequest extends Request {
   private void resubmitAfterProbe(ShardClient shard, boolean hasAnswered) {
     if (!hasAnswered && failsFast) {
       fail(RequestFailure.createUnreachable(shard.index));
-    } else if (router.isClosing()) {
-      fail(RequestFailure.CLIENT_CLOSED);
     } else if (getDeadline() <= commands.scheduler.getTime()) {
       fail(RequestFailure.createUnavailable(shard.describeTimeout(this)));
     } else {
@@ -286,6 +326,9 @@ final class CallRequest extends Request {
 
   @Override
   protected String describeAbandonment() {
+    if (router.isClosing() && getDeadline() > commands.scheduler.getTime()) {
+      return RequestFailure.CLIENT_CLOSED.message();
+    }
     return !isAbandoned() && timeoutNanos != ClientScheduler.NEVER
         ? describeTimeout() + " was possible, because its shard is overloaded"
         : super.describeAbandonment();

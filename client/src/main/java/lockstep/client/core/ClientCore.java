@@ -232,10 +232,7 @@ public final class ClientCore {
     return startTake(new Take(commands, channel, /* precedesTransactions= */ true, handler));
   }
 
-  /**
-   * Opens a window of size 0. The put of a later transaction can pass its demand: the application
-   * does not know when a consumer takes.
-   */
+  /** Opens a window of size 0. The puts of later transactions follow its first demand. */
   public ConsumerWindow openWindow(ObjectName channel, WindowHandler handler) {
     if (TopicName.isSubscription(channel)) {
       return subscriptions.openWindow(channel, handler);
@@ -333,7 +330,7 @@ public final class ClientCore {
     return CompletableFuture.supplyAsync(() -> router.pool.closeConnections(reason), loop);
   }
 
-  /** Finishes submitted requests, ends all sessions and disconnects, within two seconds. */
+  /** Ends all sessions as {@link ClientShutdown} describes, and disconnects, within two seconds. */
   public CompletableFuture<Void> close() {
     if (!closed.isDone()) {
       loop.execute(this::startClosing);
@@ -356,7 +353,7 @@ public final class ClientCore {
       router.startCommand(earlyCommands.remove());
     }
     connected.complete(null);
-    if (router.isClosing() && router.getShards().stream().noneMatch(ShardClient::isInUse)) {
+    if (router.canFinishClosing()) {
       loop.execute(this::finishClosing);
     }
   }
@@ -422,9 +419,7 @@ public final class ClientCore {
   private void finishClosing() {
     if (!isClosed) {
       isClosed = true;
-      router.unfinishedCalls.failAll(CLOSED);
-      router.getShards().forEach(shard -> shard.failRequests(CLOSED));
-      router.pool.close();
+      router.finishClosing(CLOSED);
       commands.shutDown(CLOSED);
       closed.complete(null);
     }

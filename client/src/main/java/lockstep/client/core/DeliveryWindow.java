@@ -1,9 +1,11 @@
 package lockstep.client.core;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.ClientScheduler;
 import lockstep.client.session.CommandQueue;
+import lockstep.client.session.LoopAction;
 import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
@@ -27,6 +29,7 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
   private final WindowHandler handler;
   private final ClientMemoryBudget.Share memory;
   final ObjectName channel;
+  private @Nullable ShardSession session;
   private @Nullable Takers takers;
   private int id;
 
@@ -51,6 +54,11 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
 
   private long budgetDeadline = ClientScheduler.NEVER;
   private int lastValueBytes;
+
+  /** Whether {@link #size} and {@link #submittedSize} have ever been positive. */
+  private boolean hasHadSize;
+
+  private boolean hasSubmittedSize;
   private boolean isGivingBack;
   private boolean isRetryScheduled;
   private boolean isClosing;
@@ -72,6 +80,11 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
           size = isClosing ? 0 : newSize;
           firstSequence = takers == null ? 0 : takers.session.getNextSequence();
           submitSize();
+          if (size > 0 && !hasHadSize && session != null) {
+            // Later sizes depend on the handlers, so the application cannot know when they apply.
+            hasHadSize = true;
+            session.channels.startTake(new LoopAction(() -> {}, failure -> {}), channel, () -> {});
+          }
         });
   }
 
@@ -100,17 +113,18 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
 
   @Override
   void start(Router router) {
-    ShardSession session = router.getShard(channel).getSession();
-    session.channels.startInOrder(this, channel, () -> joinTakers(session));
+    ShardSession owner = router.getShard(channel).getSession();
+    session = owner;
+    owner.channels.startInOrder(this, channel, () -> joinTakers(owner));
   }
 
-  private void joinTakers(ShardSession session) {
-    if (session.requests.isClosing()) {
+  private void joinTakers(ShardSession owner) {
+    if (owner.requests.isClosing()) {
       fail(RequestFailure.CLIENT_CLOSED);
     } else if (!isClosed) {
-      takers = session.takers;
+      takers = owner.takers;
       id = takers.addWindow(this);
-      firstSequence = session.requests.getNextSequence();
+      firstSequence = owner.requests.getNextSequence();
       submitSize();
     }
   }
@@ -172,7 +186,11 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
     if (pendingRequest != null && pendingRequest.isUnsent()) {
       pendingRequest.setOperation(operation);
     } else {
-      SizeHandler sizeHandler = new SizeHandler();
+      SizeHandler sizeHandler = new SizeHandler(/* isFirst= */ !hasSubmittedSize);
+      if (!hasSubmittedSize) {
+        hasSubmittedSize = true;
+        owner.addStartingWindow(channel);
+      }
       sizeHandler.request = owner.session.submitBound(operation, sizeHandler);
       // A closing session refuses the request at once.
       pendingRequest = sizeHandler.request.isHandlerPending() ? sizeHandler.request : null;
@@ -180,7 +198,12 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
   }
 
   private final class SizeHandler implements ResultHandler {
+    private final boolean isFirst;
     @Nullable Request request;
+
+    SizeHandler(boolean isFirst) {
+      this.isFirst = isFirst;
+    }
 
     @Override
     public void handleResult(Result result) {
@@ -205,6 +228,9 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
     }
 
     private boolean finishRequest() {
+      if (isFirst) {
+        Objects.requireNonNull(takers).removeStartingWindow(channel);
+      }
       if (request == null || !request.equals(pendingRequest)) {
         return false;
       }

@@ -2,6 +2,7 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import lockstep.client.connection.ConnectionPool;
@@ -31,6 +32,7 @@ final class Router implements ConnectionPool.Listener {
   private final PoolCache poolCache = new PoolCache();
   final ConnectionPool pool;
   final UnfinishedCalls unfinishedCalls;
+  final CallList calls = new CallList();
 
   /** Empty until a server has described the cluster. */
   private final List<ShardClient> shards = new ArrayList<>();
@@ -44,7 +46,8 @@ final class Router implements ConnectionPool.Listener {
   /** The shard that gets transactions with no predicted key, while it is reachable. */
   private int defaultShardIndex;
 
-  private boolean isClosing;
+  /** Null until the client closes. */
+  private @Nullable ClientShutdown shutdown;
 
   /** {@code progressListener} runs when a connection is ready, a read ends or a session ends. */
   Router(
@@ -61,12 +64,32 @@ final class Router implements ConnectionPool.Listener {
   }
 
   boolean isClosing() {
-    return isClosing;
+    return shutdown != null;
   }
 
   void startClosing(RequestFailure failure) {
-    isClosing = true;
-    unfinishedCalls.runWhenIdle(() -> forEachSession(session -> session.startClosing(failure)));
+    shutdown = new ClientShutdown(this, commands.scheduler, failure, progressListener);
+    shutdown.start();
+  }
+
+  /** Returns whether the client is closing, and has nothing left to wait for. */
+  boolean canFinishClosing() {
+    return isClosing() && calls.isEmpty() && shards.stream().noneMatch(ShardClient::isInUse);
+  }
+
+  /** Fails all that is left. */
+  void finishClosing(RequestFailure failure) {
+    unfinishedCalls.failAll(failure);
+    Objects.requireNonNull(shutdown).finish();
+    shards.forEach(shard -> shard.failRequests(failure));
+    pool.close();
+  }
+
+  void removeCall(CallRequest call) {
+    calls.removeCall(call);
+    if (shutdown != null) {
+      shutdown.handleCallEnded(call);
+    }
   }
 
   List<ShardClient> getShards() {
@@ -189,7 +212,7 @@ final class Router implements ConnectionPool.Listener {
   /** Moves unsent transactions, and the reads of a pool, away from the shards with an outage. */
   void rerouteTransactions() {
     for (ShardClient shard : shards) {
-      if (!shard.hasOutage() || isClosing) {
+      if (!shard.hasOutage()) {
         continue;
       }
       shard

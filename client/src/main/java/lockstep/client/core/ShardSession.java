@@ -21,6 +21,9 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   final WatchSubscriptions watches;
   private final ShardClient shard;
 
+  /** While the client closes: how often its unfinished transactions list a delivery of this. */
+  int deliveryUseCount;
+
   ShardSession(ShardClient shard, CommandQueue commands, RandomGenerator random) {
     this.shard = shard;
     requests = new ClientSession(shard.index, shard, this, commands, random);
@@ -71,7 +74,7 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   @Override
   public boolean isAdmitted(ObjectName channel) {
     TakeQueue queue = takers.findQueue(channel);
-    return queue == null || queue.isDemandAdmitted();
+    return (queue == null || queue.isDemandAdmitted()) && !takers.hasStartingWindow(channel);
   }
 
   @Override
@@ -101,8 +104,8 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   }
 
   @Override
-  public boolean hasQueuedRequests() {
-    return channels.hasQueuedRequests();
+  public boolean isSessionNeeded() {
+    return deliveryUseCount > 0 || channels.hasQueuedRequests();
   }
 
   /** Tells the shard which watch events have arrived since the last call. */
@@ -136,6 +139,7 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   /** Ends takes and watches, lets submitted requests finish, and then ends the session. */
   void startClosing(RequestFailure failure) {
     failSubscriptions(failure);
+    channels.failQueuedAwaits(failure);
     requests.startClosing();
   }
 

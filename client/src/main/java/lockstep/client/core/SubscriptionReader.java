@@ -85,6 +85,7 @@ final class SubscriptionReader implements FeedReader.Listener {
     if (iterator.hasNext()) {
       TakeHandler take = iterator.next();
       iterator.remove();
+      distribution.handleDelivery(waitingTakes.size() + cancelledTakes.size(), scheduler.getTime());
       take.handleDelivery(delivery, epoch);
     } else {
       core.submit(
@@ -104,7 +105,6 @@ final class SubscriptionReader implements FeedReader.Listener {
     List<TakeHandler> takes = new ArrayList<>(waitingTakes);
     waitingTakes.clear();
     takes.forEach(handlerCall);
-    endCancelledTakes(0);
     handleChange();
   }
 
@@ -180,7 +180,7 @@ final class SubscriptionReader implements FeedReader.Listener {
     boolean needsRetry =
         distribution.distributeTakes(endedFeed == null ? waitingTakes.size() : 0, now);
     feeds.forEach(FeedReader::releaseNotices);
-    endCancelledTakes(distribution.countCancelledTakes(now));
+    endCancelledTakes(distribution.countUnconfirmedCancellations(now));
     if (needsRetry && !isRetryScheduled) {
       isRetryScheduled = true;
       scheduler.loop.schedule(

@@ -21,12 +21,42 @@ final class TakeDistribution {
 
   private int firstIndex;
 
+  /** The cancelled takes of stalled feeds whose callers have got a value from another feed. */
+  private int orphanCount;
+
+  /** Whether the last distribution has left out a stalled feed. */
+  private boolean hasStalledFeed;
+
   TakeDistribution(List<FeedReader> feeds) {
     this.feeds = feeds;
   }
 
+  /** Follows a delivery, after which {@code callerCount} takes of the application remain. */
+  void handleDelivery(int callerCount, long now) {
+    if (!hasStalledFeed) {
+      return;
+    }
+    int takeCount = 0;
+    int stalledCount = 0;
+    for (FeedReader feed : feeds) {
+      takeCount += feed.getTakeCount() + feed.cancelledCount;
+      stalledCount += isStalled(feed, now) ? feed.cancelledCount : 0;
+    }
+    orphanCount = Math.min(stalledCount, Math.max(orphanCount, takeCount - callerCount));
+  }
+
+  /** Returns the cancelled takes that can still get a value for a take of the application. */
+  int countUnconfirmedCancellations(long now) {
+    int cancelledCount = 0;
+    for (FeedReader feed : feeds) {
+      cancelledCount += feed.cancelledCount;
+    }
+    orphanCount = Math.min(orphanCount, cancelledCount - countCancelledTakes(now));
+    return cancelledCount - orphanCount;
+  }
+
   /** Returns the cancelled takes that can be expected to end soon. */
-  int countCancelledTakes(long now) {
+  private int countCancelledTakes(long now) {
     int count = 0;
     for (FeedReader feed : feeds) {
       count += isStalled(feed, now) ? 0 : feed.cancelledCount;
@@ -42,11 +72,14 @@ final class TakeDistribution {
    */
   boolean distributeTakes(int demand, long now) {
     usableFeeds.clear();
+    hasStalledFeed = false;
     int takeCount = 0;
     for (int index = 0; index < feeds.size(); index++) {
       FeedReader feed = feeds.get((firstIndex + index) % feeds.size());
       takeCount += feed.getTakeCount();
-      if (!feed.isChecking && !isStalled(feed, now)) {
+      if (isStalled(feed, now)) {
+        hasStalledFeed = true;
+      } else if (!feed.isChecking) {
         usableFeeds.add(feed);
       }
     }

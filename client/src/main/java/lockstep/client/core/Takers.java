@@ -1,6 +1,7 @@
 package lockstep.client.core;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class Takers {
   private final Map<ObjectName, ParkedTakes> parkedTakes = new LinkedHashMap<>();
 
   private final Map<Integer, DeliveryWindow> windows = new LinkedHashMap<>();
+
+  /** By channel, the count of windows whose first demand is unanswered. */
+  private final Map<ObjectName, Integer> startingWindowCounts = new HashMap<>();
 
   /** The queues whose demand may differ from their takes. */
   private final ArrayDeque<TakeQueue> changedQueues = new ArrayDeque<>();
@@ -91,6 +95,19 @@ final class Takers {
 
   void removeWindow(int windowId) {
     windows.remove(windowId);
+  }
+
+  void addStartingWindow(ObjectName channel) {
+    startingWindowCounts.merge(channel, 1, Integer::sum);
+  }
+
+  void removeStartingWindow(ObjectName channel) {
+    startingWindowCounts.computeIfPresent(channel, (name, count) -> count == 1 ? null : count - 1);
+    channels.scheduleAdvance(channel);
+  }
+
+  boolean hasStartingWindow(ObjectName channel) {
+    return !startingWindowCounts.isEmpty() && startingWindowCounts.containsKey(channel);
   }
 
   private void forEachWindow(Consumer<DeliveryWindow> action) {

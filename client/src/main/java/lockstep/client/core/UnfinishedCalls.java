@@ -64,7 +64,6 @@ final class UnfinishedCalls {
   private final ArrayDeque<Batch> movedKeyBatches = new ArrayDeque<>();
 
   private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private @Nullable Runnable idleAction;
   private long tick;
 
   UnfinishedCalls(Router router, ClientScheduler scheduler) {
@@ -108,7 +107,6 @@ final class UnfinishedCalls {
     for (Waiter waiter : batch.waiters) {
       if (--waiter.batchCount == 0 && waiters.remove(waiter)) {
         waiter.action.run();
-        notifyIfIdle();
       }
     }
   }
@@ -171,12 +169,10 @@ final class UnfinishedCalls {
       releaseWaiters(movedKeyBatches.remove());
     }
     waiters.removeIf(this::tryFailFast);
-    notifyIfIdle();
   }
 
   void scanDeadlines(long now) {
     waiters.removeIf(waiter -> tryExpire(waiter.command, now));
-    notifyIfIdle();
   }
 
   private boolean tryExpire(ClientCommand command, long now) {
@@ -191,23 +187,8 @@ final class UnfinishedCalls {
     return isExpired;
   }
 
-  /** Runs {@code action} as soon as no command waits. */
-  void runWhenIdle(Runnable action) {
-    idleAction = action;
-    notifyIfIdle();
-  }
-
-  private void notifyIfIdle() {
-    Runnable action = idleAction;
-    if (action != null && waiters.isEmpty()) {
-      idleAction = null;
-      action.run();
-    }
-  }
-
   void failAll(RequestFailure failure) {
     waiters.forEach(waiter -> waiter.command.fail(failure));
     waiters.clear();
-    notifyIfIdle();
   }
 }

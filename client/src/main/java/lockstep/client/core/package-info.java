@@ -26,8 +26,9 @@
  *
  * <p>Every request carries {@code releaseBelow}. A separate {@code Release} goes out after 2,048
  * results or 32 KiB, after one to two idle seconds, and after each attach. Closing sends what was
- * submitted, abandons parked requests, and sends {@code CloseSession} when all are answered. It
- * gives up after 2 s.
+ * submitted, and after 100 ms abandons the writes that wait for room. It sends {@code CloseSession}
+ * when all requests are answered and no transaction lists a delivery of the session ({@link
+ * ClientShutdown}). It gives up after 2 s.
  *
  * <p>Transactions that acknowledge nothing may use 15/16 of a session's {@code RequestWindow}, so
  * that channel operations and acknowledging transactions can pass them. Requests that can park, and

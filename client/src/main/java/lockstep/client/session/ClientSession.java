@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Operation;
@@ -61,8 +62,8 @@ public final class ClientSession implements Request.Holder {
     /** Follows {@link #handleEnded} and the failures of the requests, if the shard ended it. */
     void handleExpired();
 
-    /** Returns whether requests wait above the session, for which it delays its close. */
-    boolean hasQueuedRequests();
+    /** Returns whether requests outside the session depend on it, so that it must not end. */
+    boolean isSessionNeeded();
   }
 
   private enum State {
@@ -96,7 +97,6 @@ public final class ClientSession implements Request.Holder {
   private boolean hasRecentReply;
   private boolean isClosing;
   private boolean isCloseSent;
-  private boolean areParkedRequestsAbandoned;
 
   public ClientSession(
       int shard,
@@ -123,6 +123,11 @@ public final class ClientSession implements Request.Holder {
 
   public boolean isClosing() {
     return isClosing;
+  }
+
+  /** Returns whether the client is closing, and the shard's session has ended or is about to. */
+  public boolean isClosed() {
+    return isClosing && (isCloseSent || !isInUse());
   }
 
   public long getNextSequence() {
@@ -158,8 +163,8 @@ public final class ClientSession implements Request.Holder {
   }
 
   public void submit(Request request) {
-    if (isClosing && (isCloseSent || !isInUse())) {
-      // Only follow-up requests of the client's own arrive now, and closing makes them redundant.
+    if (isClosed() && request.share == null) {
+      // Closing makes the client's own requests redundant. The application's open a new session.
       failUnsent(request, RequestFailure.CLIENT_CLOSED);
       return;
     }
@@ -404,23 +409,22 @@ public final class ClientSession implements Request.Holder {
     sendAdmissible();
   }
 
-  /** Lets submitted requests finish, and then ends the session. */
+  /** Ends the waits for a value, lets other requests finish, and then ends the session. */
   public void startClosing() {
-    isClosing = true;
+    if (!isClosing) {
+      isClosing = true;
+      Stream.concat(window.listUnsent().stream(), window.listUnanswered().stream())
+          .filter(request -> request.getOperation() instanceof Operation.AwaitNotice)
+          .forEach(Request::cancelOnLoop);
+    }
     sendAdmissible();
   }
 
   private void continueClosing() {
-    if (window.hasUnsent() || listener.hasQueuedRequests() || isCloseSent) {
-      return;
-    }
-    if (!areParkedRequestsAbandoned) {
-      areParkedRequestsAbandoned = true;
-      window.listUnanswered().stream()
-          .filter(request -> request.getOperation().canPark())
-          .forEach(this::abandon);
-    }
-    if (!window.hasUnanswered()) {
+    if (!isCloseSent
+        && !window.hasUnsent()
+        && !window.hasUnanswered()
+        && !listener.isSessionNeeded()) {
       sendClose();
     }
   }

@@ -89,6 +89,16 @@ public class Request extends ClientCommand implements Cancellable {
     isAbandoned = true;
   }
 
+  /** Lets an answered request be submitted again. */
+  protected final void clearAbandonment() {
+    isAbandoned = false;
+  }
+
+  /** Returns whether a session has sent the request, and is attached to a leader. */
+  protected final boolean isAwaitingAnswer() {
+    return sender != null && sender.isAttached();
+  }
+
   public final boolean isHandlerPending() {
     return handler != null;
   }

@@ -209,11 +209,13 @@ class QueuedPutsTest {
   }
 
   @Test
-  void transactionListsNeitherAConsumersTakeNorOneThatWasNeverSent() {
+  void transactionListsAConsumersFirstTakeButNoTakeThatWasNeverSent() {
     client.openWindow(CHANNEL, new RecordingWindowHandler()).setSize(1);
     leader.acceptAttach();
     client.take(ObjectName.of("other"), handler).cancel();
     leader.drain();
+    assertThat(getListedChannels(submitDosync(List.of()))).containsExactly(CHANNEL);
+    leader.reply(1, DONE);
     assertThat(getListedChannels(submitDosync(List.of()))).isEmpty();
   }
 

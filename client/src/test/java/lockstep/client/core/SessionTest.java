@@ -304,16 +304,16 @@ class SessionTest {
     submit(PUT, 1);
     CompletableFuture<Void> closed = client.close();
     leader.acceptAttach();
-    assertThat(leader.drain()).hasSize(3).endsWith(new ClientMessage.Abandon(0, 2));
+    assertThat(leader.drain()).hasSize(2).hasOnlyElementsOfType(ClientMessage.Request.class);
     leader.reply(1, DONE);
-    leader.reply(2, new Result.NotApplied());
+    leader.reply(2, DONE);
     assertThat(leader.drain()).containsExactly(new ClientMessage.CloseSession(0));
     leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
 
     assertThat(closed).isCompleted();
     assertThat(cluster.servers).noneMatch(ScriptedCluster.Server::isConnected);
     submit(ACK, 1);
-    assertThat(handler.events).containsExactly(DONE, UNAVAILABLE, UNAVAILABLE);
+    assertThat(handler.events).containsExactly(DONE, DONE, UNAVAILABLE);
   }
 
   @Test

@@ -2,10 +2,14 @@ package lockstep.client.channel.queue;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -82,6 +86,9 @@ public final class ChannelQueue implements Request.Holder {
   /** The writes in the state {@code SUBMITTED}, in order. */
   private final ArrayDeque<ChannelWrite> submittedWrites = new ArrayDeque<>(2);
 
+  /** By number, the puts without values that have succeeded before an earlier write. */
+  private final TreeMap<Long, ChannelWrite> filteredPuts = new TreeMap<>();
+
   private final PriorityQueue<Follower> followers =
       new PriorityQueue<>(1, Comparator.comparingLong(Follower::number));
 
@@ -94,7 +101,9 @@ public final class ChannelQueue implements Request.Holder {
   private long admittedTakeNumber;
 
   private long submissionCount;
-  private int parkedCount;
+
+  /** The writes in the state {@code PARKED}, in order. */
+  private final Set<ChannelWrite> parkedWrites = new LinkedHashSet<>();
 
   /** The unanswered deletions. A write that one has passed must not reach a recreated channel. */
   private int deletionCount;
@@ -116,6 +125,10 @@ public final class ChannelQueue implements Request.Holder {
 
   private boolean isBarrierDue;
   private boolean isBarrierPending;
+
+  /** Whether the next barrier cancels the writes if they are blocked. */
+  private boolean isCancellationDue;
+
   private boolean isAdvancing;
 
   ChannelQueue(
@@ -190,7 +203,7 @@ public final class ChannelQueue implements Request.Holder {
   private void endWrite(ChannelWrite write, Result result) {
     removeEntry(write.number);
     write.state = State.REMOVED;
-    write.complete(result);
+    write.completeInOrder(result);
   }
 
   private void removeEntry(long number) {
@@ -216,10 +229,33 @@ public final class ChannelQueue implements Request.Holder {
       if (admittedTakeNumber < lastTakeNumber && owner.demand.isAdmitted(channel)) {
         admittedTakeNumber = Math.max(admittedTakeNumber, findLastStartedNumber());
       }
-      hasProgress = tryStartFirstEntry() || tryResumeFollower() || trySubmitBarrier();
+      hasProgress =
+          tryCompleteFilteredPut()
+              || tryStartFirstEntry()
+              || tryResumeFollower()
+              || trySubmitBarrier();
     }
     isAdvancing = false;
     owner.updateQueue(this, !isAdmitted(getLastFollowedNumber()), isIdle());
+  }
+
+  /** {@link #advance} must follow. */
+  void addFilteredPut(ChannelWrite put) {
+    filteredPuts.put(put.number, put);
+  }
+
+  private boolean tryCompleteFilteredPut() {
+    if (filteredPuts.isEmpty()) {
+      return false;
+    }
+    long number = filteredPuts.firstKey();
+    if (findFirstNumber() < number
+        || (!submittedWrites.isEmpty() && submittedWrites.element().number < number)
+        || (!parkedWrites.isEmpty() && parkedWrites.iterator().next().number < number)) {
+      return false;
+    }
+    filteredPuts.pollFirstEntry().getValue().complete(new Result.Done());
+    return true;
   }
 
   private long getLastFollowedNumber() {
@@ -320,7 +356,7 @@ public final class ChannelQueue implements Request.Holder {
 
   private void removeWrite(ChannelWrite write, State newState) {
     if (write.state == State.PARKED) {
-      parkedCount--;
+      parkedWrites.remove(write);
     } else {
       submittedWrites.remove(write);
     }
@@ -376,8 +412,9 @@ public final class ChannelQueue implements Request.Holder {
     firstListingTime = ClientScheduler.NEVER;
     while (!submittedWrites.isEmpty()
         && submittedWrites.element().submissionNumber <= submissionNumber) {
-      submittedWrites.remove().state = State.PARKED;
-      parkedCount++;
+      ChannelWrite write = submittedWrites.remove();
+      write.state = State.PARKED;
+      parkedWrites.add(write);
     }
   }
 
@@ -385,7 +422,7 @@ public final class ChannelQueue implements Request.Holder {
     boolean awaitsAdmission =
         !followers.isEmpty() && followers.element().number < findFirstNumber();
     if (isBarrierPending
-        || session.isClosing()
+        || session.isClosed()
         || isPaused()
         || !(isBarrierDue || awaitsAdmission || !passingEntries.isEmpty())) {
       return false;
@@ -395,6 +432,7 @@ public final class ChannelQueue implements Request.Holder {
     long number = lastNumber;
     long startedNumber = findLastStartedNumber();
     long submissionNumber = submissionCount;
+    boolean cancelsWrites = isCancellationDue;
     session.submitBound(
         createBarrier(channel),
         new ResultHandler() {
@@ -404,6 +442,9 @@ public final class ChannelQueue implements Request.Holder {
             admittedTakeNumber = Math.max(admittedTakeNumber, startedNumber);
             advance();
             passBlockedWrites(number, result);
+            if (cancelsWrites) {
+              cancelBlockedWrites();
+            }
             finishBarrier();
           }
 
@@ -432,7 +473,7 @@ public final class ChannelQueue implements Request.Holder {
    */
   private void passBlockedWrites(long number, Result barrierResult) {
     // If no write is under way, other full channels have taken the credit.
-    if (parkedCount == 0 && pressureRefusal == null && !submittedWrites.isEmpty()) {
+    if (parkedWrites.isEmpty() && pressureRefusal == null && !submittedWrites.isEmpty()) {
       return;
     }
     Map.Entry<Long, Entry> next;
@@ -479,6 +520,29 @@ public final class ChannelQueue implements Request.Holder {
     close.state = State.REMOVED;
     close.setOperation(new Operation.StartClose(channel));
     owner.submitNow(close);
+  }
+
+  void scheduleCancellation() {
+    if (!submittedWrites.isEmpty() || !parkedWrites.isEmpty() || pressureRefusal != null) {
+      isCancellationDue = true;
+      isBarrierDue |= !isBarrierPending;
+      advance();
+    }
+  }
+
+  /** Cancels the newest write first, so that none gets the room of a cancelled predecessor. */
+  private void cancelBlockedWrites() {
+    // A topic has no buffer to fill: its puts are only deferred behind transactions.
+    if (pressureRefusal == null && (parkedWrites.isEmpty() || channel.isTopicName())) {
+      return;
+    }
+    failCommands(
+        command -> command instanceof ChannelWrite write && write.getOperation().canPark(),
+        command -> RequestFailure.CLIENT_CLOSED);
+    List<ChannelWrite> writes = new ArrayList<>(parkedWrites);
+    writes.addAll(submittedWrites);
+    Collections.reverse(writes);
+    writes.stream().filter(write -> write.getOperation().canPark()).forEach(Request::cancelOnLoop);
   }
 
   private long findFirstNumber() {
@@ -540,12 +604,16 @@ public final class ChannelQueue implements Request.Holder {
     return !entries.isEmpty();
   }
 
+  boolean hasFollowers() {
+    return !followers.isEmpty();
+  }
+
   private boolean isIdle() {
     return entries.isEmpty()
         && submittedWrites.isEmpty()
         && followers.isEmpty()
         && lastTakeNumber <= admittedTakeNumber
-        && parkedCount == 0
+        && parkedWrites.isEmpty()
         && deletionCount == 0
         && !isBarrierPending;
   }

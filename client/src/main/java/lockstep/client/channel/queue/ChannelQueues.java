@@ -60,7 +60,10 @@ public final class ChannelQueues {
       getQueue(channel).addWrite(write);
     } else if (operation instanceof Operation.DeleteChannel) {
       getQueue(channel).addDeletion(request);
-    } else if (operation.isChannelRead() || operation instanceof Operation.SetBuffer) {
+    } else if (operation.isChannelRead()
+        || operation instanceof Operation.SetBuffer
+        || operation instanceof Operation.CreateChannel
+        || operation instanceof Operation.SetChannelTtl) {
       startInOrder(request, channel, () -> submitNow(request));
     } else if (operation.canPark()) {
       awaits.submit(channel, request);
@@ -169,7 +172,7 @@ public final class ChannelQueues {
   }
 
   public boolean hasQueuedRequests() {
-    return queues.values().stream().anyMatch(ChannelQueue::hasEntries)
+    return queues.values().stream().anyMatch(queue -> queue.hasEntries() || queue.hasFollowers())
         || awaits.hasRequests()
         || transactions.hasRequests();
   }
@@ -183,6 +186,16 @@ public final class ChannelQueues {
         request.failUnsent(session.createTimeoutFailure(request));
       }
     }
+  }
+
+  /** Fails the waits for a value that have no credit. */
+  public void failQueuedAwaits(RequestFailure failure) {
+    awaits.listRequests().forEach(request -> request.failUnsent(failure));
+  }
+
+  /** Ends without effect the writes that a barrier shows to be blocked, for a closing client. */
+  public void cancelBlockedWrites() {
+    List.copyOf(queues.values()).forEach(ChannelQueue::scheduleCancellation);
   }
 
   /** Fails all that the session does not have. */

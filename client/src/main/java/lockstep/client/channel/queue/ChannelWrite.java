@@ -1,6 +1,7 @@
 package lockstep.client.channel.queue;
 
 import java.util.Objects;
+import lockstep.client.session.ClientScheduler;
 import lockstep.client.session.ClientSession;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.Request;
@@ -103,6 +104,22 @@ public final class ChannelWrite extends Request {
         && put.isHandlerPending()
         && put.succeededPut == null) {
       put.succeededPut = this;
+    } else {
+      completeInOrder(result);
+    }
+  }
+
+  /**
+   * A put whose transducer had no output succeeds at once, and then waits for the earlier writes.
+   * The same operation with a timeout only asks whether the channel is closed.
+   */
+  void completeInOrder(Result result) {
+    if (result instanceof Result.Done
+        && getOperation() instanceof Operation.PutAll put
+        && put.values().isEmpty()
+        && timeoutNanos == ClientScheduler.NEVER) {
+      state = State.ACCEPTED;
+      Objects.requireNonNull(queue).addFilteredPut(this);
     } else {
       complete(result);
     }

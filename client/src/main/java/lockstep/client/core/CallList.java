@@ -1,0 +1,46 @@
+package lockstep.client.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that have started and not ended, oldest first. The links are fields of the calls. */
+final class CallList {
+  private @Nullable CallRequest newest;
+
+  void addCall(CallRequest call) {
+    call.olderCall = newest;
+    if (newest != null) {
+      newest.newerCall = call;
+    }
+    newest = call;
+  }
+
+  void removeCall(CallRequest call) {
+    if (call.olderCall != null) {
+      call.olderCall.newerCall = call.newerCall;
+    }
+    if (call.newerCall == null) {
+      newest = call.olderCall;
+    } else {
+      call.newerCall.olderCall = call.olderCall;
+    }
+    call.olderCall = null;
+    call.newerCall = null;
+  }
+
+  boolean isEmpty() {
+    return newest == null;
+  }
+
+  /** Returns a copy. */
+  List<CallRequest> listCalls() {
+    List<CallRequest> calls = new ArrayList<>();
+    for (CallRequest call = newest; call != null; call = call.olderCall) {
+      calls.add(call);
+    }
+    Collections.reverse(calls);
+    return calls;
+  }
+}
