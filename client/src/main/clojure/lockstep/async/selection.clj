@@ -2,13 +2,13 @@
   "Runs an alts! that has a Lockstep clause as a Selection."
   (:require [clojure.core.async.impl.protocols :as impl]
             [clojure.core.async.impl.timers :as timers])
-  (:import [java.util.concurrent CompletableFuture Executor]
+  (:import [java.util.concurrent Executor]
            [java.util.concurrent.atomic AtomicLong]
            [java.util.concurrent.locks Lock]
            [java.util.function Consumer]
            [lockstep.client.channel ChannelPort PortCallback RemoteChannel]
            [lockstep.client.core Selection Selection$Clause Selection$Mode]
-           [lockstep.client.runtime LocalTransaction]))
+           [lockstep.client.runtime LocalTransaction ParkingFuture]))
 
 (set! *warn-on-reflection* true)
 
@@ -20,7 +20,7 @@
   (if (vector? clause) (nth clause 0 nil) clause))
 
 (defn- lock-blocking [^Selection selection]
-  (let [unlocked (CompletableFuture.)]
+  (let [unlocked (ParkingFuture.)]
     (when-not (.tryLock selection (Thread/currentThread) #(.complete unlocked true))
       (.join unlocked)
       (recur selection))))

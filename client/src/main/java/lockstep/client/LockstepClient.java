@@ -26,6 +26,7 @@ import lockstep.client.consumer.Consumers;
 import lockstep.client.core.ClientCore;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.SharedEventLoops;
 import lockstep.client.runtime.Waits;
@@ -131,7 +132,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
     Calls.ENCODER.startWarmUp();
     LockstepClient client = new LockstepClient(addresses, options);
     try {
-      client.runtime.getCore().connect(client.runtime.getTimeoutNanos()).join();
+      ParkingFuture.copyOf(client.runtime.getCore().connect(client.runtime.getTimeoutNanos()))
+          .join();
       Calls.ENCODER.awaitWarmUp();
       return client;
     } catch (CompletionException e) {
@@ -260,7 +262,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
       openSnapshots.forEach(snapshot -> snapshot.end("its client is closed"));
       consumers.close();
       channels.close();
-      Waits.awaitUninterruptibly(runtime.getCore().close(), CLOSE_TIMEOUT_NANOS);
+      Waits.awaitUninterruptibly(
+          ParkingFuture.copyOf(runtime.getCore().close()), CLOSE_TIMEOUT_NANOS);
     } finally {
       SharedEventLoops.release(loop);
     }

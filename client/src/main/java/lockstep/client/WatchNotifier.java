@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.runtime.ClientRuntime;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.Cancellable;
@@ -34,7 +35,7 @@ final class WatchNotifier implements WatchHandler {
   private final ClientRuntime runtime;
   private final ClientMemoryBudget.Share memory;
   private final Consumer<WatchNotifier> endListener;
-  private final CompletableFuture<Supplier<Boolean>> started = new CompletableFuture<>();
+  private final CompletableFuture<Supplier<Boolean>> started = new ParkingFuture<>();
   private volatile @Nullable Thread callbackThread;
 
   // Guarded by this.

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.protocol.DeliveryId;
@@ -64,7 +65,7 @@ final class BatchTake {
   }
 
   private void startTake(RemoteChannel<?> channel) {
-    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    CompletableFuture<TakeOutcome> outcome = new ParkingFuture<>();
     outcomes.add(outcome);
     takes.add(
         channel.startTake(

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import lockstep.client.core.Selection;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.runtime.LocalTransaction;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.handle.PutOptions;
 import lockstep.protocol.ObjectName;
@@ -123,7 +124,7 @@ public final class ChannelPort {
   public static boolean putBlocking(RemoteChannel<?> channel, Object value)
       throws InterruptedException {
     LocalTransaction.checkClusterAccess(channel);
-    CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
+    CompletableFuture<Supplier<Boolean>> outcome = new ParkingFuture<>();
     channel.writer.put(value, PutOptions.DEFAULTS, /* isCallerWaiting= */ true, outcome::complete);
     try {
       return outcome.get().get();

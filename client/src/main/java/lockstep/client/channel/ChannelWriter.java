@@ -10,6 +10,7 @@ import lockstep.client.core.ClientCore;
 import lockstep.client.core.PutReservation;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.OutcomeUnknownException;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.Cancellable;
@@ -114,7 +115,7 @@ final class ChannelWriter {
    * @param acceptsRefusal see {@link RefusalListener}
    */
   boolean putAndWait(Object value, PutOptions options, boolean acceptsRefusal) {
-    CompletableFuture<Supplier<Boolean>> outcome = new CompletableFuture<>();
+    CompletableFuture<Supplier<Boolean>> outcome = new ParkingFuture<>();
     PendingResult<Boolean> pending = runtime.createPendingResult();
     var unused = outcome.thenAccept(pending::complete);
     PutListener listener =
@@ -319,7 +320,7 @@ final class ChannelWriter {
 
   /** Reserves room without parking. Throws if the shard does not answer within the timeout. */
   private ReserveOutcome reserveNow() {
-    CompletableFuture<ReserveOutcome> outcome = new CompletableFuture<>();
+    CompletableFuture<ReserveOutcome> outcome = new ParkingFuture<>();
     channels.core.reserve(
         name, false, runtime.getTimeoutNanos(), ReserveOutcome.createHandler(outcome::complete));
     throwIfFailed(outcome.join());

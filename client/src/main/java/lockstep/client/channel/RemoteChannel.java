@@ -12,6 +12,7 @@ import lockstep.client.delivery.DeliveryLease;
 import lockstep.client.delivery.DeliveryState;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.LocalTransaction;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.UncaughtErrors;
 import lockstep.client.session.Cancellable;
@@ -429,7 +430,7 @@ public final class RemoteChannel<T> implements ChannelHandle {
   /** Takes a value if that needs no waiting, and otherwise returns null. */
   public @Nullable Delivery<T> poll() {
     LocalTransaction.checkClusterAccess(this);
-    CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+    CompletableFuture<TakeOutcome> outcome = new ParkingFuture<>();
     channels.core.poll(
         name, channels.runtime.getTimeoutNanos(), TakeOutcome.createHandler(outcome::complete));
     return accept(outcome.join());

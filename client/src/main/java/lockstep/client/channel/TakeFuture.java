@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.PendingResult;
 import lockstep.client.runtime.ResultFuture;
 import lockstep.client.session.Cancellable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TakeFuture<T> extends ResultFuture<@Nullable Delivery<T>> {
 
-  private final CompletableFuture<TakeOutcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<TakeOutcome> outcome = new ParkingFuture<>();
   private final Cancellable take;
   private volatile Runnable timeoutAction = () -> {};
 

@@ -21,6 +21,7 @@ import lockstep.client.core.TakerEpoch;
 import lockstep.client.core.WindowHandler;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.ClientThreads;
+import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.runtime.Waits;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.RequestFailure;
@@ -68,7 +69,7 @@ public final class RunningConsumer implements ChannelConsumer {
   /** Has this consumer from its start to its end. */
   private final Set<RunningConsumer> runningConsumers;
 
-  private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> completion = new ParkingFuture<>();
 
   // Guarded by this object's monitor.
   private @Nullable ConsumerWindow window;

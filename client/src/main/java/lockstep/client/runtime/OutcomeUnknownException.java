@@ -72,7 +72,7 @@ public final class OutcomeUnknownException extends LockstepException {
     }
     Result result;
     try {
-      result = resolution.copy().orTimeout(timeoutNanos, NANOSECONDS).join();
+      result = ParkingFuture.copyOf(resolution).orTimeout(timeoutNanos, NANOSECONDS).join();
     } catch (CompletionException e) {
       String cause =
           resolution.isCompletedExceptionally()

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -181,30 +182,39 @@ public final class PendingResult<T extends @Nullable Object> {
 
   /**
    * Returns whether there is an outcome. Without one, it has consumed an interrupt, or {@code
-   * timeoutNanos} has passed. A fork-join pool compensates for its thread meanwhile.
+   * timeoutNanos} has passed. A fork-join pool compensates for its thread meanwhile, if it can.
    */
   private boolean parkUntilOutcome(long timeoutNanos) {
-    try {
-      ForkJoinPool.managedBlock(
-          new ForkJoinPool.ManagedBlocker() {
-            @Override
-            public boolean block() throws InterruptedException {
-              if (timeoutNanos == Long.MAX_VALUE) {
-                LockSupport.park(PendingResult.this);
-              } else {
-                LockSupport.parkNanos(PendingResult.this, timeoutNanos);
-              }
-              if (outcome == null && Thread.interrupted()) {
-                throw new InterruptedException();
-              }
-              return timeoutNanos != Long.MAX_VALUE;
+    ForkJoinPool.ManagedBlocker blocker =
+        new ForkJoinPool.ManagedBlocker() {
+          @Override
+          public boolean block() throws InterruptedException {
+            if (timeoutNanos == Long.MAX_VALUE) {
+              LockSupport.park(PendingResult.this);
+            } else {
+              LockSupport.parkNanos(PendingResult.this, timeoutNanos);
             }
+            if (outcome == null && Thread.interrupted()) {
+              throw new InterruptedException();
+            }
+            return timeoutNanos != Long.MAX_VALUE;
+          }
 
-            @Override
-            public boolean isReleasable() {
-              return outcome != null;
-            }
-          });
+          @Override
+          public boolean isReleasable() {
+            return outcome != null;
+          }
+        };
+    try {
+      try {
+        ForkJoinPool.managedBlock(blocker);
+      } catch (RejectedExecutionException noSpareThread) {
+        // The operation has been submitted, so its caller must still get the outcome.
+        boolean hasEnded = false;
+        while (!hasEnded) {
+          hasEnded = blocker.isReleasable() || blocker.block();
+        }
+      }
       return outcome != null;
     } catch (InterruptedException e) {
       return false;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The future of an operation, or a stage that depends on it. A callback that waits for it completes
  * it itself, because every other callback thread may be waiting too.
  */
-public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+public class ResultFuture<T extends @Nullable Object> extends ParkingFuture<T> {
   /**
    * Identifies the work for which this thread runs. The stages of an operation inherit it, unless
    * they have their own executor.
@@ -61,7 +61,7 @@ public class ResultFuture<T extends @Nullable Object> extends CompletableFuture<
 
   /** Returns a future that is done once this one is or can be completed. */
   private CompletableFuture<?> observeReadiness() {
-    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    CompletableFuture<Boolean> readiness = new ParkingFuture<>();
     var unused =
         Objects.requireNonNull(source).observeReadiness().thenRun(() -> readiness.complete(true));
     var unusedHandle = handle((value, error) -> readiness.complete(true));
