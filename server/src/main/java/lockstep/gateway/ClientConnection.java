@@ -121,6 +121,10 @@ public final class ClientConnection implements InboundSession {
       isOpen = false;
       unreadFrames.clear();
       undecoded.close();
+      // With direct traffic a client has a connection to each leader, which counts it itself.
+      if (announcedStatus != null && !announcedStatus.acceptsDirectTraffic()) {
+        upstreams.includeNodes(announcedStatus.liveNodeIds());
+      }
       upstreams.close();
       gateway.removeClient(this);
     }

@@ -3,6 +3,7 @@ package lockstep.gateway;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
+import java.util.List;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.memory.MemoryAccount;
@@ -63,13 +64,18 @@ final class Upstreams {
     return upstreamsByNode.containsKey(nodeId);
   }
 
-  void forward(int nodeId, int shard, byte[] buffer, int offset, int length) {
+  private Upstream getUpstream(int nodeId) {
     Upstream upstream = upstreamsByNode.get(nodeId);
     if (upstream == null) {
       upstream = new Upstream();
       upstreamsByNode.put(nodeId, upstream);
       sendEvent(outbox, nodeId, opening);
     }
+    return upstream;
+  }
+
+  void forward(int nodeId, int shard, byte[] buffer, int offset, int length) {
+    Upstream upstream = getUpstream(nodeId);
     lastNodeId = nodeId;
     int cost = computeCost(length);
     upstream.unhandledCost += cost;
@@ -133,6 +139,16 @@ final class Upstreams {
     Upstream upstream = upstreamsByNode.remove(nodeId);
     if (upstream != null) {
       unhandled.addBytes(-upstream.unhandledCost);
+    }
+  }
+
+  /**
+   * Lets the nodes that this client has not used count its disconnection too, since the number of
+   * clients that disconnect together decides how long each has to reconnect.
+   */
+  void includeNodes(List<Integer> nodeIds) {
+    if (!upstreamsByNode.isEmpty()) {
+      nodeIds.forEach(this::getUpstream);
     }
   }
 

@@ -19,12 +19,16 @@ import lockstep.admin.client.ClusterAdmin;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.CutHandler;
 import lockstep.client.core.ReadHandler;
+import lockstep.client.core.TakeHandler;
+import lockstep.client.core.TakerEpoch;
 import lockstep.client.core.WatchHandler;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.environment.NodeOptions;
 import lockstep.peer.DataConnections;
 import lockstep.protocol.Call;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.DeliveredValue;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
@@ -127,10 +131,12 @@ final class ScriptedNodes {
 
   /** A client whose operations count the writes of one key per shard, and have no timeout. */
   final class Client {
-    final Host host = network.addHost("client" + clientCount++);
+    final Host host;
     private final ClientCore core;
 
-    Client() {
+    Client(Host host) {
+      this.host = host;
+      clientCount++;
       SimulatedProcess process = new SimulatedProcess(scheduler, host.toString(), 20 * MICROSECOND);
       core =
           new ClientCore(
@@ -233,6 +239,42 @@ final class ScriptedNodes {
       return expiry;
     }
 
+    /** Puts a value on a new channel of {@code shard}, and takes it without acknowledging it. */
+    CompletableFuture<TakerEpoch> holdValue(int shard) {
+      ObjectName channel = findName("channel" + ++lastOperationId + "/", shard);
+      for (Operation operation :
+          List.of(
+              new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1)),
+              new Operation.Put(channel, new byte[1]))) {
+        core.submit(operation, null, ClientCore.NO_TIMEOUT, ResultHandler.onCompletion(() -> {}));
+      }
+      CompletableFuture<TakerEpoch> epoch = new CompletableFuture<>();
+      core.take(
+          channel,
+          new TakeHandler() {
+            @Override
+            public void handleDelivery(DeliveredValue delivery, TakerEpoch takerEpoch) {
+              epoch.complete(takerEpoch);
+            }
+
+            @Override
+            public void handleDrained() {
+              throw new AssertionError(channel + " is closed");
+            }
+
+            @Override
+            public void handleEmpty() {
+              throw new AssertionError("the take from " + channel + " was cancelled");
+            }
+
+            @Override
+            public void handleFailure(RequestFailure failure) {
+              throw new AssertionError(failure);
+            }
+          });
+      return epoch;
+    }
+
     /** Returns the id of the snapshot's cut. */
     CompletableFuture<Long> openSnapshot() {
       CompletableFuture<Long> result = new CompletableFuture<>();
@@ -278,7 +320,12 @@ final class ScriptedNodes {
   }
 
   Client connectClient() {
-    return new Client();
+    return connectClient(network.addHost("client" + clientCount));
+  }
+
+  /** Connects a further client from {@code host}. */
+  Client connectClient(Host host) {
+    return new Client(host);
   }
 
   /** Connects a new host to {@code server} on a client's lane. */
@@ -294,8 +341,12 @@ final class ScriptedNodes {
   }
 
   private ObjectName getKeyName(int shard) {
+    return findName("key", shard);
+  }
+
+  private ObjectName findName(String prefix, int shard) {
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> ObjectName.of("key" + index))
+        .mapToObj(index -> ObjectName.of(prefix + index))
         .filter(name -> name.getShard(cluster.getProfile().shardCount()) == shard)
         .findFirst()
         .orElseThrow();
