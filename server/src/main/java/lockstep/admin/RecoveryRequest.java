@@ -73,6 +73,17 @@ public sealed interface RecoveryRequest {
   record CheckCapacity(long heapBytes) implements RecoveryRequest {}
 
   /**
+   * Refused if restored replicas of these total sizes do not fit on the node's disk, or in its
+   * budget for topics. It needs version 5.
+   *
+   * @param hasEvictableValues whether every subscription has acknowledged some segment
+   */
+  @Tag(151)
+  record CheckDisk(
+      long snapshotBytes, long maxSnapshotBytes, long topicBytes, boolean hasEvictableValues)
+      implements RecoveryRequest {}
+
+  /**
    * Appends encoded blocks of topics to the segments of {@code shard}, before its {@link Upload}.
    */
   @Tag(210)

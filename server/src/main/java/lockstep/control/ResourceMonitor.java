@@ -10,6 +10,7 @@ import lockstep.cluster.CapacityTracker;
 import lockstep.cluster.NodeCapacity;
 import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.Route;
+import lockstep.environment.NodeOptions;
 import lockstep.environment.ResourceLimits;
 import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
@@ -64,6 +65,12 @@ public final class ResourceMonitor {
     minWalBytes = MIN_WAL_SEGMENT_COUNT * services.options().walSegmentBytes();
     state = services.memory().openAccount(MemoryBudget.Use.STATE);
     topicBudget = new TopicBudget(loops, services);
+  }
+
+  /** Returns the free space that checkpoints and the shortest WAL need, besides the reserve. */
+  public static long computeWorkingBytes(long maxSnapshotBytes, NodeOptions options) {
+    return CapacityTracker.MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes
+        + MIN_WAL_SEGMENT_COUNT * options.walSegmentBytes();
   }
 
   NodeCapacity getCapacity() {
@@ -123,8 +130,7 @@ public final class ResourceMonitor {
       largestShardBytes = Math.max(largestShardBytes, usage.stateBytes());
     }
     long freeBytes = services.environment().freeDiskBytes().getAsLong();
-    long usableBytes =
-        freeBytes - CapacityTracker.MAX_CONCURRENT_CHECKPOINTS * largestShardBytes - minWalBytes;
+    long usableBytes = freeBytes - computeWorkingBytes(largestShardBytes, services.options());
     state.setBytes(heapBytes);
     diskLevel = computeDiskLevel(usableBytes, stateBytes);
     heapLevel = computeHeapLevel(heapBytes);

@@ -41,7 +41,7 @@ public record BackupFile(
     int fingerprint,
     int version,
     BackupResolver resolver,
-    List<Long> heapBytesByShard)
+    List<RestoredSize> sizesByShard)
     implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
 
@@ -85,14 +85,14 @@ public record BackupFile(
               return parseShardCount(manifest);
             });
     BackupResolver resolver = new BackupResolver();
-    List<Long> heapBytesByShard = new ArrayList<>();
+    List<RestoredSize> sizesByShard = new ArrayList<>();
     int version = 0;
     Progress progress = new Progress("Verified", shardCount);
     for (int shard = 0; shard < shardCount; shard++) {
       ShardState state = readState(archive, shard, shardCount, BackupFile::ignoreBlocks);
       version = Math.max(version, state.version);
       resolver.addOutboxes(state);
-      heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
+      sizesByShard.add(RestoredSize.measureState(state));
       progress.countShard();
     }
     resolver.collectMovedKeys(
@@ -103,7 +103,7 @@ public record BackupFile(
         manifest.getProperty("cluster-id"),
         manifest.getProperty("time"));
     return new BackupFile(
-        archive, shardCount, manifest.hashCode(), version, resolver, heapBytesByShard);
+        archive, shardCount, manifest.hashCode(), version, resolver, sizesByShard);
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {

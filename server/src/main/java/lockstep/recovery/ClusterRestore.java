@@ -18,6 +18,7 @@ import lockstep.admin.client.ClusterLayout;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
 import lockstep.shard.state.ShardState;
+import lockstep.wire.FormatVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>It completes the transactions that had committed at the instant of the backup, drops the
  * others, and ends all sessions. It needs memory for one shard, the transactions in flight and the
  * moved keys. Replicas are placed by shard number, and nothing changes if those of a server would
- * exceed 125% of its {@code max-state-size}.
+ * exceed 125% of its {@code max-state-size}, would not fit on its disk, or would lose values of
+ * topics to its budget.
  *
  * <p>A repeated restore leaves a cluster from the same file as it is, with a warning. {@code init}
  * and {@code dev} without {@code --restore} refuse servers that hold part of a restore.
@@ -71,14 +73,19 @@ public final class ClusterRestore {
               .formatted(backup.version(), descriptor.version()));
     }
     RestoredShards shards = new RestoredShards(backup, shardCount);
-    List<Long> heapBytesByShard = shards.measureHeapBytes();
+    List<RestoredSize> sizesByShard = shards.measureSizes();
     Map<Integer, AdminConnection> connections = new TreeMap<>();
     try {
       for (ClusterDescriptor.NodeDescriptor node : descriptor.nodes()) {
         AdminConnection connection = admin.connect(node.address());
         connections.put(node.nodeId(), connection);
-        long heapBytes = sumHeapBytes(heapBytesByShard, descriptor, node.nodeId());
-        connection.startStep(new RecoveryRequest.CheckCapacity(heapBytes), STEP_TIMEOUT).await();
+        RestoredSize size = sumSizes(sizesByShard, descriptor, node.nodeId());
+        connection
+            .startStep(new RecoveryRequest.CheckCapacity(size.heapBytes()), STEP_TIMEOUT)
+            .await();
+        if (descriptor.version() >= FormatVersion.VERSION_5) {
+          connection.startStep(size.disk(), STEP_TIMEOUT).await();
+        }
       }
       // In the order of node ids, like a creation, which the first server therefore refuses.
       for (AdminConnection connection : connections.values()) {
@@ -102,14 +109,14 @@ public final class ClusterRestore {
     return (randomId & 0xFFFF_FFFF_0000_0000L) | Integer.toUnsignedLong(backup.fingerprint()) | 1;
   }
 
-  private static long sumHeapBytes(
-      List<Long> heapBytesByShard, ClusterDescriptor descriptor, int nodeId) {
+  private static RestoredSize sumSizes(
+      List<RestoredSize> sizesByShard, ClusterDescriptor descriptor, int nodeId) {
     return IntStream.range(0, descriptor.shardCount())
         .filter(
             shard ->
                 Placement.getInitialMembership(descriptor, shard).findMemberOnNode(nodeId) != null)
-        .mapToLong(heapBytesByShard::get)
-        .sum();
+        .mapToObj(sizesByShard::get)
+        .reduce(RestoredSize.ZERO, RestoredSize::addSize);
   }
 
   private record Uploader(

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lockstep.recovery.Resharder.SegmentLocation;
-import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.topic.TopicTable;
 import lockstep.storage.TopicBlock;
@@ -25,23 +24,23 @@ record RestoredShards(BackupFile backup, int shardCount) {
     void acceptState(ShardState state) throws IOException;
   }
 
-  /** Returns the heap of each shard. Throws if one would exceed a limit. */
-  List<Long> measureHeapBytes() throws IOException {
+  /** Returns the size of each shard. Throws if one would exceed a limit. */
+  List<RestoredSize> measureSizes() throws IOException {
     if (shardCount == backup.shardCount()) {
-      return backup.heapBytesByShard();
+      return backup.sizesByShard();
     }
     Resharder resharder = new Resharder(shardCount, backup.version());
     Progress progress = new Progress("Planned", shardCount);
-    List<Long> heapBytesByShard = new ArrayList<>();
+    List<RestoredSize> sizesByShard = new ArrayList<>();
     for (int shard = 0; shard < backup.shardCount(); shard++) {
       resharder.addShard(backup.readResolvedState(shard));
       for (ShardState state : resharder.takeCompleteShards()) {
         requireTopicLimit(state);
-        heapBytesByShard.add(ShardStateMachineFactory.estimateHeapBytes(state));
+        sizesByShard.add(RestoredSize.measureState(state));
         progress.countShard();
       }
     }
-    return heapBytesByShard;
+    return sizesByShard;
   }
 
   private void requireTopicLimit(ShardState state) throws IOException {

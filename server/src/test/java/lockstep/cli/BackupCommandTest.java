@@ -27,8 +27,10 @@ import lockstep.admin.client.ClusterStatus;
 import lockstep.client.LockstepClient;
 import lockstep.client.channel.Delivery;
 import lockstep.client.channel.RemoteChannel;
+import lockstep.client.channel.RemoteTopic;
 import lockstep.client.channel.TopicOptions;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.handle.PutOptions;
 import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
@@ -134,6 +137,36 @@ class BackupCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "max-topic-size, 4MiB, false, disk budget of 4 MiB allows 3 MiB",
+    "max-topic-size, 2MiB, true, disk budget of 2 MiB allows 2 MiB",
+    "disk-quota, 3MiB, true, MiB of disk"
+  })
+  void restoreRefusesAServerThatIsTooSmallForTheTopics(
+      String setting, String size, boolean hasSubscription, String message) throws IOException {
+    Path file = directory.resolve("topics.backup");
+    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteTopic<String> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
+      if (hasSubscription) {
+        var unused = topic.subscribe("stopped");
+      }
+      for (int index = 0; index < 40; index++) {
+        topic.put("x".repeat(100_000), PutOptions.DEFAULTS);
+      }
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
+    }
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(1).setProperty(setting, size))) {
+      emptyServers(cluster);
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file)
+          .assertFailure(1, message);
+      runCommand("init", "--servers", cluster.getServerList(), "--restore", file, "--shards", 3)
+          .assertFailure(1, message);
+    }
+  }
+
   @Test
   void localRestoreThatFailedBeforeItsUploadIsNotAnEmptyCluster() throws IOException {
     BackupFile backup = BackupFile.verify(writeSampleBackup());
@@ -144,7 +177,7 @@ class BackupCommandTest {
             backup.fingerprint(),
             Integer.MAX_VALUE,
             backup.resolver(),
-            backup.heapBytesByShard());
+            backup.sizesByShard());
     Supplier<LocalClusterOptions> options =
         () -> new LocalClusterOptions(directory.resolve("dev")).setInProcess(true).setNodeCount(1);
     assertThatThrownBy(() -> LocalCluster.start(options.get().setBackup(newerBackup)))

@@ -95,6 +95,8 @@ final class RecoverySession {
       return restore.writeChunk(upload);
     } else if (request instanceof RecoveryRequest.UploadBlocks upload) {
       return restore.writeBlocks(upload);
+    } else if (request instanceof RecoveryRequest.CheckDisk check) {
+      return runInBackground(node, () -> restore.checkDisk(check));
     } else if (request instanceof RecoveryRequest.CheckCapacity check) {
       return restore.checkCapacity(check.heapBytes());
     } else if (cluster == null) {

@@ -8,9 +8,14 @@ import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Placement;
+import lockstep.cluster.TopicSpace;
+import lockstep.control.ResourceMonitor;
+import lockstep.environment.NodeOptions;
 import lockstep.environment.ResourceLimits;
 import lockstep.node.core.NodeCore;
 import lockstep.replica.wal.SeedSnapshot;
+import lockstep.resource.DiskThresholds;
+import lockstep.storage.DirectoryUsage;
 import lockstep.storage.NodeStorage;
 import lockstep.storage.SnapshotStore;
 import lockstep.storage.TopicBlock;
@@ -42,6 +47,49 @@ final class RestoreTarget {
                   node.getOptions().nodeId(), heapBytes >> 20, limits.maxStateBytes() >> 20));
     }
     return CompletableFuture.completedFuture(new AdminReply.Done());
+  }
+
+  /**
+   * Like {@link #checkCapacity}, it allows a shortage and a full budget, which lose nothing.
+   * Blocks.
+   */
+  AdminReply checkDisk(RecoveryRequest.CheckDisk sizes) throws IOException {
+    NodeOptions options = node.getOptions();
+    // The restore replaces the files of an earlier attempt.
+    DirectoryUsage files = DirectoryUsage.measureFiles(node.getEnvironment().disk());
+    long diskBytes =
+        node.getEnvironment().freeDiskBytes().getAsLong()
+            + files.activeBytes()
+            + files.snapshotBytes();
+    long stateBytes =
+        sizes.snapshotBytes()
+            + ResourceMonitor.computeWorkingBytes(sizes.maxSnapshotBytes(), options);
+    DiskThresholds thresholds = DiskThresholds.fromReserve(options.limits().diskReserveBytes());
+    long requiredBytes = stateBytes + sizes.topicBytes() + thresholds.criticalBytes();
+    if (requiredBytes > diskBytes) {
+      return new AdminReply.Refused(
+          "the replicas of node %d would need %d MiB of disk, and it has %d MiB: give it a larger disk, or restore to more servers"
+              .formatted(options.nodeId(), requiredBytes >> 20, diskBytes >> 20));
+    }
+    long budgetBytes =
+        Math.min(
+            options.limits().maxTopicBytes(),
+            TopicSpace.computeBudgetBytes(
+                diskBytes - stateBytes - thresholds.reserveBytes(), options.minWalBytes()));
+    long maxTopicBytes =
+        sizes.hasEvictableValues()
+            ? TopicSpace.computeEvictionBytes(budgetBytes)
+            : budgetBytes + budgetBytes / 4;
+    if (sizes.topicBytes() > maxTopicBytes) {
+      return new AdminReply.Refused(
+          "the topics of node %d would take %d MiB, and its disk budget of %d MiB allows %d MiB: give it a larger disk or max-topic-size, or restore to more servers"
+              .formatted(
+                  options.nodeId(),
+                  sizes.topicBytes() >> 20,
+                  budgetBytes >> 20,
+                  maxTopicBytes >> 20));
+    }
+    return new AdminReply.Done();
   }
 
   /** Runs on the control loop, like {@link NodeCore#joinCluster}, which it must not overlap. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import lockstep.evaluation.Evaluator;
 import lockstep.shard.ShardOptions;
+import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.legacy.LegacyState;
@@ -52,8 +53,8 @@ public record ShardStateMachineFactory(ShardOptions options, Evaluator evaluator
     return null;
   }
 
-  /** Returns the heap that a replica with {@code state} counts toward {@code max-state-size}. */
-  public static long estimateHeapBytes(ShardState state) {
-    return ShardStateMachine.computeStatistics(state).estimateHeapBytes();
+  /** Returns what a replica with {@code state} would report. */
+  public static ShardStatistics computeStatistics(ShardState state) {
+    return ShardStateMachine.computeStatistics(state);
   }
 }
