@@ -181,6 +181,15 @@ public record TopicName(
     return new ObjectName(bytes);
   }
 
+  /**
+   * Returns the descriptor of the partition {@code part}, or the first feed of its subscription.
+   */
+  public static ObjectName getCoordinatorName(ObjectName part) {
+    return findKind(part) == Kind.FEED
+        ? finishName(part.getBytes().clone(), Kind.FEED, 0)
+        : ofTopic(new String(getOwnerBytes(part), UTF_8), 1).toDescriptor().toObjectName();
+  }
+
   /** Returns the name of the handle of the subscription of {@code feed}. */
   public static ObjectName getSubscriptionName(ObjectName feed) {
     return finishName(feed.getBytes().clone(), Kind.SUBSCRIPTION, 0);

@@ -6,8 +6,12 @@ import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link Operation.UseTopic} asks of one {@link TopicName}. A client sends it to each
- * partition, and can repeat it after a failure. The result is {@link Result.Done} unless stated.
+ * What {@link Operation.UseTopic} asks of one {@link TopicName}. A client can repeat it after a
+ * failure. The result is {@link Result.Done} unless stated.
+ *
+ * <p>From version 5 on, a creation or deletion of a {@linkplain TopicName#getCoordinatorName
+ * coordinator} includes all its partitions or feeds. One of any other name takes effect only if
+ * that makes the name agree with its coordinator.
  */
 public sealed interface TopicRequest {
   /** The start of a subscription that gets every retained value. */

@@ -17,6 +17,7 @@ import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardMap;
 import lockstep.shard.channel.ChannelListener;
+import lockstep.shard.channel.Reservation;
 import lockstep.shard.link.Effects;
 import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
@@ -98,8 +99,27 @@ public final class SequencingChecker {
     for (ShardLog.Step step : log.steps()) {
       if (step instanceof ShardLog.LoggedCommand logged) {
         readCommand(log.shard(), logged.command(), grants);
+        checkPartitions(state, logged.command());
       }
       step.applyTo(state);
+    }
+  }
+
+  /** A decision must find the partitions that its claim has read, or it drops a committed put. */
+  private static void checkPartitions(ShardState state, Command command) {
+    if (command instanceof Command.Receive receive
+        && receive.command() instanceof LinkCommand.Decision decision
+        && decision.position() > 0) {
+      var claim = state.claims.findClaim(receive.source(), decision.attemptId());
+      for (Reservation reservation :
+          claim == null ? List.<Reservation>of() : claim.getReservations()) {
+        require(
+            !reservation.channel().isTopicName()
+                || reservation.channelId() == state.topics.findTargetId(reservation.channel()),
+            "topic",
+            "has claimed a partition that was deleted or created since",
+            decision);
+      }
     }
   }
 

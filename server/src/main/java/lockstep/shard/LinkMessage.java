@@ -8,6 +8,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
+import lockstep.protocol.TopicRequest;
 import lockstep.protocol.UnadmittedPuts;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.channel.Reservation;
@@ -17,6 +18,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.link.Proposal;
 import lockstep.shard.link.RequestId;
 import lockstep.shard.routing.RouteBasis;
+import lockstep.shard.topic.PartChange;
 import lockstep.wire.Codec;
 import lockstep.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +232,43 @@ public sealed interface LinkMessage {
   /** Returns the fields of a {@link Ping}. */
   @Tag(122)
   record Pong(long term, long sentNanos) implements LinkMessage {}
+
+  /** A message between the coordinator of a topic or a subscription and a part. From version 5. */
+  sealed interface Topic extends LinkMessage {}
+
+  /** Orders the updates that the leaders of one shard send. */
+  record UpdateId(long term, long number) {
+    public boolean isAfter(UpdateId other) {
+      return term != other.term ? term > other.term : number > other.number;
+    }
+  }
+
+  /**
+   * Changes a partition or a feed. It is repeated until {@link PartUpdated}, unless it answers a
+   * {@link QueryPart}.
+   *
+   * @param change null if the coordinator does not agree with the query
+   * @param targetTerm a leader of another term answers {@link PartTerm}
+   * @param queryId 0 unless it answers a query
+   */
+  @Tag(210)
+  record UpdatePart(
+      ObjectName part, @Nullable PartChange change, UpdateId id, long targetTerm, long queryId)
+      implements Topic {}
+
+  /** The part has applied update {@code id}, unless it has a {@code refusal}. */
+  @Tag(211)
+  record PartUpdated(ObjectName part, UpdateId id, Result.@Nullable Failed refusal)
+      implements Topic {}
+
+  /** The term that an {@link UpdatePart} for the sender must name. */
+  @Tag(212)
+  record PartTerm(long term) implements Topic {}
+
+  /** Asks whether {@code part} should apply a client's {@code request}. It is repeated. */
+  @Tag(213)
+  record QueryPart(ObjectName part, TopicRequest request, long term, long queryId)
+      implements Topic {}
 
   /** A message about grants and quotas, between shard 0 and another. */
   sealed interface Access extends LinkMessage {}

@@ -7,16 +7,21 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.Result;
 import lockstep.protocol.TopicSettings;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.state.Command;
+import lockstep.shard.topic.PartChange;
+import lockstep.shard.topic.TopicChange;
 import lockstep.shard.topic.TopicCommand;
+import lockstep.shard.topic.TopicLayout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -40,6 +45,24 @@ class LogFixtureTest {
           "d203046e616d65", new Command.ChangeTopic(new TopicCommand.Delete(NAME)),
           "d208046e616d658827", new Command.ChangeTopic(new TopicCommand.Trim(NAME, 5000)));
 
+  /** The bytes of the commands with which version 5 coordinates the changes of topics. */
+  private static final Map<String, TopicCommand> COORDINATION_COMMANDS =
+      Map.of(
+          "d214046e616d6502b817a01f",
+          new TopicCommand.CreateGeneration(NAME, new TopicSettings(2, 3000, 4000)),
+          "d215046e616d6502040304050600",
+          new TopicCommand.StartStep(
+              new TopicChange(NAME, 2, new PartChange.CreateFeed(3, 4), 5, 6, new Result.Done())),
+          "d216046e616d65",
+          new TopicCommand.FinishChange(NAME),
+          "d217046e616d65",
+          new TopicCommand.ReservePartition(NAME),
+          "d218046e616d65",
+          new TopicCommand.ReleasePartition(NAME),
+          "d219046e616d650702b817a01f01020304",
+          new TopicCommand.SetPartition(
+              NAME, 7, new TopicSettings(2, 3000, 4000), new TopicLayout(1, 2, 3, 4)));
+
   @Test
   void everyCommandReachesTheBytesOfTheRelease() throws IOException {
     Set<String> features = new HashSet<>();
@@ -59,7 +82,10 @@ class LogFixtureTest {
         features.addAll(LogFixture.listEntryFeatures(entry));
       }
     }
-    OTHER_COMMANDS.forEach(
+    Map<String, Command> commands = new HashMap<>(OTHER_COMMANDS);
+    COORDINATION_COMMANDS.forEach(
+        (hex, change) -> commands.put(hex, new Command.ChangeTopic(change)));
+    commands.forEach(
         (hex, command) -> {
           byte[] entry = HexFormat.of().parseHex(hex);
           assertThat(Command.CODEC.decode(entry)).isEqualTo(command);

@@ -19,6 +19,7 @@ import lockstep.shard.link.LinkCommand;
 import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.routing.KeyReport;
 import lockstep.wire.Codec;
+import lockstep.wire.FormatVersion;
 
 /** Shards on an in-memory network, with a manual clock. */
 final class ShardFixture {
@@ -44,6 +45,9 @@ final class ShardFixture {
   private Predicate<Envelope> holdCondition = envelope -> false;
   private final Duration tickInterval;
   final List<KeyReport> keyReports = new ArrayList<>();
+
+  /** Each shard raises its version to this one at its next tick. */
+  int clusterVersion = FormatVersion.SUPPORTED.oldest();
 
   boolean reconnectsDetachedClients;
   long nowNanos;

@@ -18,7 +18,6 @@ import lockstep.protocol.ServerMessage;
 import lockstep.shard.link.Epochs;
 import lockstep.shard.routing.KeyTable;
 import lockstep.storage.TopicBlock;
-import lockstep.wire.FormatVersion;
 
 /** A leader and one follower. Outputs are held until {@link #commit}, as on a node. */
 final class TestShard implements LeaderContext {
@@ -282,7 +281,7 @@ final class TestShard implements LeaderContext {
 
   @Override
   public int getClusterVersion() {
-    return FormatVersion.SUPPORTED.oldest();
+    return fixture.clusterVersion;
   }
 
   @Override

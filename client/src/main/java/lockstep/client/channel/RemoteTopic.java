@@ -19,7 +19,6 @@ import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
-import lockstep.protocol.TopicSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,33 +35,19 @@ public final class RemoteTopic<T> implements ChannelHandle {
     this.name = name;
   }
 
-  /**
-   * Creates the topic unless it exists, and any partition that an interrupted call has left out.
-   */
+  /** Creates the topic unless it exists. */
   static <T> RemoteTopic<T> openTopic(Channels channels, String topicName, TopicOptions options) {
-    TopicSettings settings = openDescriptor(channels, topicName, options);
-    while (true) {
-      ObjectName name = TopicName.ofTopic(topicName, settings.partitionCount()).toObjectName();
-      RemoteTopic<T> topic = new RemoteTopic<>(channels, name);
-      topic.execute(name, new TopicRequest.CreatePartition(settings), "creating ");
-      // A concurrent deletion may have removed the descriptor before the partitions existed.
-      settings = openDescriptor(channels, topicName, options);
-      if (settings.partitionCount() == topic.getPartitionCount()) {
-        return topic;
-      }
-      topic.deletePartitions();
-    }
-  }
-
-  private static TopicSettings openDescriptor(
-      Channels channels, String topicName, TopicOptions options) {
-    TopicName descriptor = TopicName.ofTopic(topicName, 1).toDescriptor();
+    TopicName target = TopicName.ofTopic(topicName, 1);
     return channels
         .runtime
         .submit(
-            new Operation.UseTopic(descriptor.toObjectName(), options.toRequest()),
-            () -> "creating " + descriptor.describe(),
-            result -> ((Result.TopicOpened) result).settings())
+            new Operation.UseTopic(target.toObjectName(), options.toRequest()),
+            () -> "creating " + target.describe(),
+            result -> {
+              int partitionCount = ((Result.TopicOpened) result).settings().partitionCount();
+              return new RemoteTopic<T>(
+                  channels, TopicName.ofTopic(topicName, partitionCount).toObjectName());
+            })
         .await();
   }
 
@@ -166,16 +151,6 @@ public final class RemoteTopic<T> implements ChannelHandle {
   /** Removes the topic with its values and subscriptions. */
   @Override
   public void delete() {
-    deletePartitions();
-    execute(
-        parseName().toDescriptor().toObjectName(),
-        new TopicRequest.DeleteDescriptor(getPartitionCount()),
-        "deleting ");
-    // A concurrent opening may have found the descriptor, and created the partitions again.
-    deletePartitions();
-  }
-
-  private void deletePartitions() {
     execute(name, new TopicRequest.Delete(), "deleting ");
   }
 

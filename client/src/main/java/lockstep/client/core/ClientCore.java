@@ -1,11 +1,14 @@
 package lockstep.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import lockstep.client.channel.queue.ChannelWrite;
 import lockstep.client.connection.ConnectionPool;
@@ -14,6 +17,7 @@ import lockstep.client.session.ClientCommand;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.ClientScheduler;
 import lockstep.client.session.CommandQueue;
+import lockstep.client.session.LoopAction;
 import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
@@ -132,8 +136,12 @@ public final class ClientCore {
    */
   public Cancellable submit(
       Operation operation, byte @Nullable [] bundle, long timeoutNanos, ResultHandler handler) {
-    if (FanOut.isNeeded(operation)) {
-      return new FanOut(this, (Operation.ChannelOperation) operation, timeoutNanos, handler);
+    if (operation instanceof Operation.UseTopic use && TopicProcedure.isNeeded(use)) {
+      return new TopicProcedure(this, use, timeoutNanos, handler);
+    } else if (FanOut.isNeeded(operation)) {
+      Operation.ChannelOperation use = (Operation.ChannelOperation) operation;
+      TopicName handle = requireNonNull(TopicName.parse(use.channel()));
+      return new FanOut(this, use, FanOut.listParts(handle), timeoutNanos, handler);
     }
     Request request = createRequest(operation, bundle, timeoutNanos, handler);
     String excess = describeExcess(operation, bundle);
@@ -148,6 +156,16 @@ public final class ClientCore {
       commands.addBounded(request, getHolder(operation), request.getEncodedBytes());
     }
     return request;
+  }
+
+  /** Passes {@code next} those of {@code names} whose shards have no reported outage. */
+  void selectReachable(List<ObjectName> names, Consumer<List<ObjectName>> next) {
+    commands.add(
+        new LoopAction(
+            () ->
+                next.accept(
+                    names.stream().filter(name -> !router.getShard(name).hasOutage()).toList()),
+            failure -> next.accept(names)));
   }
 
   private Request createRequest(

@@ -28,25 +28,30 @@ final class FanOut implements Cancellable {
   private ChannelStatistics statistics = new ChannelStatistics(0, 0, 0, 0, 0);
   private ValueListing listing = ValueListing.EMPTY;
   private long missedCount;
-  private @Nullable Result refusal;
+  private Result.@Nullable Failed refusal;
   private @Nullable RequestFailure failure;
   private boolean mayHaveEffect;
 
   FanOut(
       ClientCore core,
       Operation.ChannelOperation operation,
+      List<ObjectName> parts,
       long timeoutNanos,
       ResultHandler handler) {
     this.handler = handler;
     isRead = operation.isChannelRead();
     peek = operation instanceof Operation.PeekValues values ? values : null;
-    TopicName name = requireNonNull(TopicName.parse(operation.channel()));
-    List<ObjectName> parts =
-        name.kind() == TopicName.Kind.TOPIC ? name.listPartitions() : name.listFeeds();
     pendingCount = parts.size();
+    if (parts.isEmpty()) {
+      handler.handleResult(new Result.Done());
+    }
     for (ObjectName part : parts) {
       requests.add(core.submit(createPart(operation, part), null, timeoutNanos, new PartHandler()));
     }
+  }
+
+  static List<ObjectName> listParts(TopicName handle) {
+    return handle.kind() == TopicName.Kind.TOPIC ? handle.listPartitions() : handle.listFeeds();
   }
 
   private static Operation createPart(Operation operation, ObjectName part) {
@@ -93,8 +98,8 @@ final class FanOut implements Cancellable {
       listing = listing.mergeListing(part.listing(), requireNonNull(peek).limit());
     } else if (result instanceof Result.Lagged lagged) {
       missedCount += lagged.missedCount();
-    } else if (result instanceof Result.Failed) {
-      refusal = result;
+    } else if (result instanceof Result.Failed failed) {
+      refusal = failed;
     } else {
       mayHaveEffect = true;
     }
@@ -111,13 +116,15 @@ final class FanOut implements Cancellable {
         return;
       }
     }
-    if (refusal != null) {
+    if (refusal != null && mayHaveEffect) {
+      handler.handleFailure(createPartialFailure(refusal.message()));
+    } else if (refusal != null) {
       handler.handleResult(refusal);
     } else if (missedCount > 0) {
       handler.handleResult(new Result.Lagged(missedCount));
     } else if (failure != null) {
       handler.handleFailure(
-          mayHaveEffect ? createPartialFailure(failure) : removeResolution(failure));
+          mayHaveEffect ? createPartialFailure(failure.message()) : removeResolution(failure));
     } else if (peek != null) {
       handler.handleResult(new Result.Peeked(listing));
     } else {
@@ -131,8 +138,8 @@ final class FanOut implements Cancellable {
         : RequestFailure.createUnavailable(failure.message());
   }
 
-  private static RequestFailure createPartialFailure(RequestFailure cause) {
-    String message = "it may have reached only some partitions, so repeat it: " + cause.message();
+  static RequestFailure createPartialFailure(String cause) {
+    String message = "it may have reached only some partitions, so repeat it: " + cause;
     return new RequestFailure(
         RequestFailure.Kind.OUTCOME_UNKNOWN,
         message,

@@ -1,5 +1,6 @@
 package lockstep.simulation.workload;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import lockstep.checker.TopicHistory;
 import lockstep.protocol.ObjectName;
@@ -29,6 +30,13 @@ final class SimulatedTopic {
   /** Returns the target of a put with the hash of {@code seed}. */
   ObjectName createKeyName(long seed) {
     return TopicName.createKeyName(name.toObjectName(), new SplittableRandom(seed).nextLong());
+  }
+
+  /** Returns the target of a put on each partition. */
+  List<ObjectName> listKeyNames() {
+    return name.listPartitions().stream()
+        .map(part -> TopicName.createKeyName(name.toObjectName(), TopicName.computeKeyHash(part)))
+        .toList();
   }
 
   /** Returns the atom that each transaction writes which puts with {@code key}. */

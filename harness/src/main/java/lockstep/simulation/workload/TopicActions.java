@@ -55,11 +55,21 @@ final class TopicActions {
 
   /** {@code onResult} gets null if the outcome is unknown. */
   void submitOperation(Operation operation, Consumer<@Nullable Result> onResult) {
+    submitOperation(operation, ClientCore.NO_TIMEOUT, onResult);
+  }
+
+  /** As {@link #submitOperation}, with a random timeout. */
+  void submitWithTimeout(Operation operation, Consumer<@Nullable Result> onResult) {
+    submitOperation(operation, context.drawTimeout(), onResult);
+  }
+
+  private void submitOperation(
+      Operation operation, long timeoutNanos, Consumer<@Nullable Result> onResult) {
     pendingCount++;
     context.core.submit(
         operation,
         null,
-        ClientCore.NO_TIMEOUT,
+        timeoutNanos,
         new ResultHandler() {
           @Override
           public boolean acceptsRefusal() {
@@ -85,7 +95,7 @@ final class TopicActions {
     putValue(topic, value, scheduler.getRandom().nextInt(KEY_COUNT), scheduler.drawBoolean(0.5));
   }
 
-  private void putValue(SimulatedTopic topic, long value, int key, boolean isPlain) {
+  void putValue(SimulatedTopic topic, long value, int key, boolean isPlain) {
     TopicHistory.Put put =
         new TopicHistory.Put(
             value, key, isPlain ? context.clientId : -1, scheduler.takeTimestamp());
@@ -125,7 +135,9 @@ final class TopicActions {
   }
 
   static boolean isSuccess(@Nullable Result result) {
-    return result instanceof Result.Done || result instanceof Result.Returned;
+    return result instanceof Result.Done
+        || result instanceof Result.Returned
+        || result instanceof Result.TopicOpened;
   }
 
   private static Operation createTransaction(

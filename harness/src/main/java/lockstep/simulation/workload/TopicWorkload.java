@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Uses three topics beside the other operations of the clients: one that retains everything, one
- * that deletes what is acknowledged, and one with a size limit.
+ * that deletes what is acknowledged, and one with a size limit. They also use one {@link
+ * RecreatedTopic} after another.
  */
 final class TopicWorkload {
   private static final double PROBABILITY = 0.4;
+  private static final int MAX_RECREATED_TOPICS = 12;
 
   /** A subscription that the clients take from while faults happen. */
   private record Source(SimulatedTopic topic, SimulatedTopic.Subscription subscription) {}
@@ -43,6 +45,8 @@ final class TopicWorkload {
   private final Source lagged;
 
   private final Map<SimulatedClient, TopicActions> actionsByClient = new LinkedHashMap<>();
+  private final List<RecreatedTopic> recreatedTopics = new ArrayList<>();
+  private final String recreatedPrefix;
   private final long meanInterval;
   private long lastValue;
 
@@ -51,6 +55,7 @@ final class TopicWorkload {
     this.progressTimeout = progressTimeout;
     // No channel and no other workload has these values.
     lastValue = (1L + generation) << 56;
+    recreatedPrefix = "recreated" + generation + "-";
     long unlimited = TopicSettings.UNLIMITED_BYTES;
     long day = TopicSettings.DEFAULT_RETENTION_MILLIS;
     archive = createTopic("archive" + generation, day, unlimited);
@@ -93,8 +98,12 @@ final class TopicWorkload {
 
   void createTopics(SimulatedClient client) {
     for (SimulatedTopic topic : topics) {
+      TopicSettings settings = topic.settings;
       runRequest(
-          client, topic.name.toObjectName(), new TopicRequest.CreatePartition(topic.settings));
+          client,
+          topic.name.toObjectName(),
+          new TopicRequest.Open(
+              settings.partitionCount(), settings.retentionMillis(), settings.maxBytes()));
     }
     for (Source source : Stream.concat(sources.stream(), Stream.of(stopped, lagged)).toList()) {
       runRequest(
@@ -145,6 +154,36 @@ final class TopicWorkload {
         default -> actions.putValue(topic, ++lastValue);
       }
     }
+    if (choice % 2 == 0) {
+      useRecreatedTopic(client);
+    }
+  }
+
+  /** Makes all clients start actions on one topic at about the same time. */
+  private void useRecreatedTopic(SimulatedClient initiator) {
+    int count = recreatedTopics.size();
+    if (count == 0 || recreatedTopics.get(count - 1).remainingActionCount <= 0) {
+      boolean isCoordinated = RecreatedTopic.hasCoordinators(initiator.context);
+      if (count >= MAX_RECREATED_TOPICS / (isCoordinated ? 1 : 2)) {
+        return;
+      }
+      recreatedTopics.add(new RecreatedTopic(initiator.context, recreatedPrefix + count));
+    }
+    RecreatedTopic topic = recreatedTopics.get(recreatedTopics.size() - 1);
+    actionsByClient.forEach(
+        (client, actions) -> {
+          if (client.getProcess().isAlive()) {
+            client.context.loop.schedule(
+                scheduler.drawLogUniform(1, 30 * Scheduler.MILLISECOND),
+                () -> {
+                  if (!client.context.isFinishing
+                      && !client.context.isClosing
+                      && actions.hasRoom()) {
+                    topic.startAction(actions, ++lastValue);
+                  }
+                });
+          }
+        });
   }
 
   /**
@@ -160,11 +199,37 @@ final class TopicWorkload {
     drainByPolls(client, stopped);
     if (isComplete) {
       checkGap(client);
+      checkRecreatedTopics(client);
     }
     if (!client.context.history.allowsLostWrites) {
       topics.forEach(topic -> TopicChecker.checkHistory(topic.history, !isComplete));
     }
     deleteTopics(client);
+  }
+
+  private void checkRecreatedTopics(SimulatedClient client) {
+    for (RecreatedTopic topic : recreatedTopics) {
+      if (topic.isCheckable() && !client.context.history.allowsLostWrites) {
+        topic.checkTopic(
+            operation -> runOperation(client, operation),
+            (handle, subscription) -> drainByPolls(client, new Source(handle, subscription)));
+      }
+    }
+  }
+
+  /** Repeats {@code operation} until it has a result that is no temporary refusal. */
+  private Result runOperation(SimulatedClient client, Operation operation) {
+    long deadline = scheduler.getTime() + progressTimeout;
+    AtomicReference<@Nullable Result> answer = new AtomicReference<>();
+    while (scheduler.getTime() <= deadline) {
+      getActions(client).submitOperation(operation, answer::set);
+      waitForOperations();
+      Result result = answer.get();
+      if (result != null && !result.isRefusal()) {
+        return result;
+      }
+    }
+    throw new SimulationFailure("progress: " + operation + " ends in " + answer);
   }
 
   /** Values can be delayed, or held by a client that has failed. */
@@ -202,13 +267,8 @@ final class TopicWorkload {
   }
 
   private long countMissedValues(SimulatedClient client) {
-    AtomicReference<@Nullable Result> result = new AtomicReference<>();
-    do {
-      getActions(client)
-          .submitOperation(new Operation.GetStatistics(lagged.subscription().name()), result::set);
-      waitForOperations();
-    } while (result.get() == null || result.get() instanceof Result.NotApplied);
-    return result.get() instanceof Result.Lagged gap ? gap.missedCount() : 0;
+    Result result = runOperation(client, new Operation.GetStatistics(lagged.subscription().name()));
+    return result instanceof Result.Lagged gap ? gap.missedCount() : 0;
   }
 
   private void drainFromInstant(SimulatedClient client) {
@@ -237,8 +297,14 @@ final class TopicWorkload {
   }
 
   private void deleteTopics(SimulatedClient client) {
-    topics.forEach(
-        topic -> runRequest(client, topic.name.toObjectName(), new TopicRequest.Delete()));
+    listAllTopics()
+        .forEach(topic -> runRequest(client, topic.name.toObjectName(), new TopicRequest.Delete()));
+  }
+
+  private List<SimulatedTopic> listAllTopics() {
+    return Stream.concat(
+            topics.stream(), recreatedTopics.stream().flatMap(topic -> topic.getHandles().stream()))
+        .toList();
   }
 
   /**
@@ -257,7 +323,7 @@ final class TopicWorkload {
     actions.drainByPolls(restored, subscription);
     waitUntilIdle(client, actions, timeout * (1 + archive.history.puts.size() / 100));
     TopicChecker.checkHistory(restored.history);
-    for (SimulatedTopic topic : topics) {
+    for (SimulatedTopic topic : listAllTopics()) {
       actions.submitOperation(
           new Operation.UseTopic(topic.name.toObjectName(), new TopicRequest.Delete()),
           result -> {});

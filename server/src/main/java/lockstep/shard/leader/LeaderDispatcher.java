@@ -24,6 +24,7 @@ import lockstep.shard.leader.channel.ChannelChanges;
 import lockstep.shard.leader.channel.ChannelOperations;
 import lockstep.shard.leader.channel.DelayTimer;
 import lockstep.shard.leader.channel.ProbeResponder;
+import lockstep.shard.leader.channel.TopicBarrier;
 import lockstep.shard.leader.channel.ValuePeeker;
 import lockstep.shard.leader.cut.CutDriver;
 import lockstep.shard.leader.cut.CutParticipant;
@@ -62,6 +63,7 @@ import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.topic.SegmentDrop;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the parts of a leader, each with the tables that it reads, and routes inputs to them. */
@@ -138,7 +140,16 @@ public final class LeaderDispatcher implements ShardLeader {
     delayTimer = new DelayTimer(term, state.channels, options);
     channelChanges = new ChannelChanges(term, state.channels, state.claims, state.heldPuts);
     probeResponder = new ProbeResponder(term, state.channels, clock, grantedKeys, channelChanges);
-    topics = new TopicLeader(term, state.topics, state.channels, options.topicLayout());
+    TopicBarrier topicBarrier =
+        new TopicBarrier(term, state.channels, state.claims, gateway, grantedKeys, channelChanges);
+    topics =
+        new TopicLeader(
+            term,
+            () -> state.version,
+            state.topics,
+            state.channels,
+            options.topicLayout(),
+            topicBarrier);
     peeker = new ValuePeeker(term, state.channels, state.topics, gateway, delayTimer);
     monitor = new ChannelMonitor(options.monitoredChannels(), state, delayTimer::estimateAgeMillis);
     ChannelOperations channelOperations =
@@ -152,6 +163,7 @@ public final class LeaderDispatcher implements ShardLeader {
             channelChanges,
             probeResponder,
             topics,
+            topicBarrier,
             peeker);
     bundles = new BundleManager(term, state.bundles, evaluator);
     CutParticipant cutParticipant =
@@ -266,6 +278,7 @@ public final class LeaderDispatcher implements ShardLeader {
       mover.start();
       placer.start();
       withheldResults.start();
+      topics.requests.start();
     }
   }
 
@@ -356,6 +369,9 @@ public final class LeaderDispatcher implements ShardLeader {
       transport.restartLink(source, restart.epoch());
     } else if (message instanceof LinkMessage.Access access) {
       policies.handleMessage(source, access);
+    } else if (message instanceof LinkMessage.Topic topic) {
+      raiseVersion(FormatVersion.VERSION_5);
+      topics.requests.handleMessage(source, topic);
     } else if (message instanceof LinkMessage.Ping ping) {
       retransmitter.handlePing(source, ping);
     } else if (message instanceof LinkMessage.Pong pong) {

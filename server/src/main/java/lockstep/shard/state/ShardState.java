@@ -49,7 +49,8 @@ public final class ShardState {
   public final AdoptedKeys adoptedKeys;
   public final CutTable cuts;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
-  public final TopicTable topics = new TopicTable(new FeedChannels(channels, channelRequests));
+  public final TopicTable topics =
+      new TopicTable(new FeedChannels(channels, channelRequests), sessions);
 
   public ShardState(int shard, int shardCount) {
     this.shard = shard;
@@ -95,6 +96,9 @@ public final class ShardState {
     cuts.capture(snapshot);
     topics.capture(snapshot);
     access.capture(snapshot);
+    if (version >= FormatVersion.VERSION_5) {
+      topics.catalog.capture(snapshot);
+    }
 
     return snapshot;
   }
@@ -118,5 +122,8 @@ public final class ShardState {
     cuts.restore(snapshot);
     topics.restore(snapshot);
     access.restore(snapshot);
+    if (version >= FormatVersion.VERSION_5) {
+      topics.catalog.restore(snapshot);
+    }
   }
 }

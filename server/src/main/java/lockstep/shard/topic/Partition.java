@@ -26,7 +26,7 @@ public final class Partition {
   /** Distinguishes this partition from earlier and later ones with the same name. */
   final long id;
 
-  final TopicSettings settings;
+  TopicSettings settings;
   final TopicLayout layout;
   final PartitionLog log = new PartitionLog();
   final List<Feed> feeds = new ArrayList<>();
@@ -40,6 +40,10 @@ public final class Partition {
 
   public ObjectName getName() {
     return name;
+  }
+
+  public TopicSettings getSettings() {
+    return settings;
   }
 
   public List<Feed> getFeeds() {

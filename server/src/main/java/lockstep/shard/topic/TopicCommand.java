@@ -115,4 +115,72 @@ public sealed interface TopicCommand {
       requireNonNull(table.findFeed(feed), "feed").rewindWindow(nextMillis);
     }
   }
+
+  /** Decides the settings of a topic, and gives it the next generation. From version 5. */
+  @Tag(20)
+  record CreateGeneration(ObjectName name, TopicSettings settings) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.descriptors.put(name, settings);
+      table.catalog.generations.put(name, ++table.catalog.lastGeneration);
+    }
+  }
+
+  /** Starts {@code change}, whose request can then no longer be abandoned, or its next step. */
+  @Tag(21)
+  record StartStep(TopicChange change) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.catalog.putChange(change);
+    }
+  }
+
+  /** Completes the request of the change of {@code name}. A topic without partitions ends. */
+  @Tag(22)
+  record FinishChange(ObjectName name) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      TopicChange change = requireNonNull(table.catalog.findChange(name), "change");
+      if (change.step() instanceof PartChange.DeletePartition
+          || change.step() instanceof PartChange.ReleasePartition) {
+        table.deleteName(name);
+      }
+      table.catalog.finishChange(change);
+    }
+  }
+
+  /** Applies {@link PartChange.ReservePartition}. */
+  @Tag(23)
+  record ReservePartition(ObjectName name) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.catalog.reservedPartitions.add(name);
+    }
+  }
+
+  /** Applies {@link PartChange.ReleasePartition}. */
+  @Tag(24)
+  record ReleasePartition(ObjectName name) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.catalog.reservedPartitions.remove(name);
+    }
+  }
+
+  /** Applies {@link PartChange.CreatePartition}. An existing partition keeps its layout. */
+  @Tag(25)
+  record SetPartition(ObjectName name, long generation, TopicSettings settings, TopicLayout layout)
+      implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      Partition partition = table.findPartition(name);
+      if (partition == null) {
+        table.createPartition(name, settings, layout);
+      } else {
+        partition.settings = settings;
+      }
+      table.catalog.generations.put(name, generation);
+      table.catalog.reservedPartitions.remove(name);
+    }
+  }
 }

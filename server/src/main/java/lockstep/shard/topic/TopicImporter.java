@@ -29,6 +29,7 @@ public final class TopicImporter {
             target.descriptors.put(name, settings);
           }
         });
+    target.catalog.importEntries(source.catalog, filter);
     Map<Long, Long> segmentIds = new HashMap<>();
     for (Partition partition : source.getPartitions()) {
       if (filter.test(partition.name)) {

@@ -17,6 +17,7 @@ import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicSettings;
 import lockstep.shard.channel.FeedChannels;
 import lockstep.shard.channel.PutTargets;
+import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.storage.SegmentManifest;
@@ -45,6 +46,8 @@ public final class TopicTable implements PutTargets {
   private static final Codec<DescriptorImage> DESCRIPTOR_CODEC = Codec.of(DescriptorImage.class);
   private static final Codec<Partition.Image> PARTITION_CODEC = Codec.of(Partition.Image.class);
 
+  public final TopicCatalog catalog;
+
   final Map<ObjectName, TopicSettings> descriptors = new LinkedHashMap<>();
   private final FeedChannels channels;
   private final Map<ObjectName, Partition> partitions = new LinkedHashMap<>();
@@ -58,8 +61,9 @@ public final class TopicTable implements PutTargets {
 
   private long lastSegmentId;
 
-  public TopicTable(FeedChannels channels) {
+  public TopicTable(FeedChannels channels, SessionTable sessions) {
     this.channels = channels;
+    catalog = new TopicCatalog(sessions);
   }
 
   public @Nullable TopicSettings findDescriptor(ObjectName name) {
@@ -148,6 +152,7 @@ public final class TopicTable implements PutTargets {
 
   void deleteName(ObjectName name) {
     descriptors.remove(name);
+    catalog.generations.remove(name);
     Feed feed = feeds.remove(name);
     if (feed != null) {
       getPartitionOfFeed(name).feeds.remove(feed);

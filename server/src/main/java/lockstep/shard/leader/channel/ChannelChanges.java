@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.TopicName;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.leader.session.RequestSizes;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * end. New claims are refused meanwhile: their transactions park outside all queues, which excludes
  * deadlock.
  *
- * <p>An offer waits in the same way if its result depends on whether those claims put.
+ * <p>A partition of a topic is created and deleted in the same way, after the claims on its keys
+ * and feeds. An offer also waits if its result depends on whether those claims put.
  */
 public final class ChannelChanges {
   /** The claims that delay a change of one channel, and the tasks that wait for them, in order. */
@@ -45,9 +47,17 @@ public final class ChannelChanges {
     }
 
     boolean conflictsWith(Footprint footprint) {
+      if (isPartition(channel)) {
+        return footprint.putChannels().stream().anyMatch(this::isInPartition)
+            || footprint.deliveries().stream().anyMatch(id -> isInPartition(id.channel()));
+      }
       return footprint.putChannels().contains(channel)
           || (isDeletion
               && footprint.deliveries().stream().anyMatch(id -> id.channel().equals(channel)));
+    }
+
+    private boolean isInPartition(ObjectName name) {
+      return TopicName.findKind(name) != null && TopicName.getPartitionName(name).equals(channel);
     }
 
     boolean haveClaimsEnded() {
@@ -139,6 +149,10 @@ public final class ChannelChanges {
         && change.waiters.add(new Waiter(change, new Operation.DeleteChannel(channel), retry));
   }
 
+  private static boolean isPartition(ObjectName name) {
+    return TopicName.findKind(name) == TopicName.Kind.PARTITION;
+  }
+
   private static boolean isChange(Operation operation) {
     return operation instanceof Operation.CreateChannel
         || operation instanceof Operation.SetBuffer
@@ -206,7 +220,7 @@ public final class ChannelChanges {
   private boolean changesChannel(Operation.ChannelOperation operation) {
     Channel channel = channelTable.findChannel(operation.channel());
     return channel == null
-        ? operation instanceof Operation.CreateChannel
+        ? operation instanceof Operation.CreateChannel || isPartition(operation.channel())
         : operation instanceof Operation.DeleteChannel
             || (operation instanceof Operation.SetBuffer && channel.getBufferSize() == 0)
             || (isClose(operation) && !channel.isClosed());
@@ -218,7 +232,9 @@ public final class ChannelChanges {
       return changes.get(name);
     }
     Channel channel = channelTable.findChannel(name);
-    if (!heldPuts.hasClaims(name) && !(isDeletion && channel != null && channel.hasTaker())) {
+    if (!isPartition(name)
+        && !heldPuts.hasClaims(name)
+        && !(isDeletion && channel != null && channel.hasTaker())) {
       return null;
     }
     PendingChange change = new PendingChange(name, isDeletion);

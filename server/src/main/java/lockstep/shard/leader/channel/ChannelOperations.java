@@ -54,10 +54,11 @@ public final class ChannelOperations implements ChannelListener {
       ChannelChanges channelChanges,
       ProbeResponder probeResponder,
       TopicLeader topics,
+      TopicBarrier topicBarrier,
       ValuePeeker peeker) {
     this.peeker = peeker;
     this.topics = topics;
-    topicBarrier = new TopicBarrier(term, channelTable, claimTable, gateway, grantedKeys);
+    this.topicBarrier = topicBarrier;
     this.term = term;
     this.channelTable = channelTable;
     this.claimTable = claimTable;
@@ -164,20 +165,21 @@ public final class ChannelOperations implements ChannelListener {
     }
   }
 
-  /** A seek waits for the claims on its deliveries, and a poll for values that are in a file. */
+  /** A change waits for claims or for its coordinator, and a poll for values that are in a file. */
   private @Nullable RunningRequest deferTopicOperation(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
     if (operation instanceof Operation.Poll) {
       return topics.deferPoll(operation.channel(), createRetry(session, sequence, operation));
     } else if (operation instanceof Operation.GetStatistics) {
       return topics.deferStatistics(operation.channel(), createRetry(session, sequence, operation));
+    } else if (operation instanceof Operation.UseTopic use) {
+      Runnable retry = createRetry(session, sequence, operation);
+      return topics.requests.conflictsWithClaims(use)
+          ? channelChanges.deferOperation(
+              session.getId(), new Operation.DeleteChannel(use.channel()), retry)
+          : topics.requests.deferRequest(session.getId(), sequence, use, retry);
     }
-    return TopicLeader.deletesWindow(operation)
-        ? channelChanges.deferOperation(
-            session.getId(),
-            new Operation.DeleteChannel(operation.channel()),
-            createRetry(session, sequence, operation))
-        : null;
+    return null;
   }
 
   private Runnable createRetry(

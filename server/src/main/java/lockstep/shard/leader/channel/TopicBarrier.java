@@ -15,6 +15,7 @@ import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.RequestSizes;
 import lockstep.shard.leader.session.SessionGateway;
 import lockstep.shard.leader.term.Term;
+import lockstep.shard.leader.topic.ClaimBarrier;
 import lockstep.shard.ordering.PutKey;
 import lockstep.shard.transaction.ClaimTable;
 
@@ -22,19 +23,22 @@ import lockstep.shard.transaction.ClaimTable;
  * Orders the operations on a topic after the transactions that may have put on it and returned.
  * Such a transaction does not wait for its puts, so here it may still have only a claim.
  */
-final class TopicBarrier {
+public final class TopicBarrier implements ClaimBarrier {
   private final Term term;
   private final ChannelTable channelTable;
   private final ClaimTable claimTable;
   private final SessionGateway gateway;
   private final GrantedKeys grantedKeys;
+  private final ChannelChanges channelChanges;
 
-  TopicBarrier(
+  public TopicBarrier(
       Term term,
       ChannelTable channelTable,
       ClaimTable claimTable,
       SessionGateway gateway,
-      GrantedKeys grantedKeys) {
+      GrantedKeys grantedKeys,
+      ChannelChanges channelChanges) {
+    this.channelChanges = channelChanges;
     this.term = term;
     this.channelTable = channelTable;
     this.claimTable = claimTable;
@@ -51,7 +55,31 @@ final class TopicBarrier {
     } else if (!dependsOnPuts(operation) || TopicName.findKind(name) != TopicName.Kind.FEED) {
       return List.of();
     }
-    ObjectName partition = TopicName.getPartitionName(name);
+    return listClaimedKeys(TopicName.getPartitionName(name));
+  }
+
+  @Override
+  public boolean deferChange(ObjectName name, Runnable retry) {
+    return channelChanges.deferDeletion(name, retry);
+  }
+
+  @Override
+  public void awaitPuts(ObjectName partition, Runnable task) {
+    awaitHolders(listClaimedKeys(partition).iterator(), task);
+  }
+
+  private void awaitHolders(Iterator<PutKey> keys, Runnable task) {
+    while (keys.hasNext()) {
+      PutKey key = keys.next();
+      if (grantedKeys.isGranted(key)) {
+        var unused = grantedKeys.addWaiter(key, () -> awaitHolders(keys, task));
+        return;
+      }
+    }
+    task.run();
+  }
+
+  private List<PutKey> listClaimedKeys(ObjectName partition) {
     return claimTable.findClaims(footprint -> !footprint.putChannels().isEmpty()).stream()
         .flatMap(claim -> claim.getFootprint().putChannels().stream())
         .filter(key -> TopicName.findKind(key) == TopicName.Kind.KEY)
@@ -64,10 +92,12 @@ final class TopicBarrier {
     if (operation instanceof Operation.Poll) {
       Channel window = channelTable.findChannel(operation.channel());
       return window != null && !window.hasQueuedValue();
+    } else if (operation instanceof Operation.UseTopic use) {
+      return use.request() instanceof TopicRequest.Seek
+          || (use.request() instanceof TopicRequest.Subscribe
+              && channelTable.findChannel(use.channel()) == null);
     }
-    return operation.isChannelRead()
-        || (operation instanceof Operation.UseTopic use
-            && !(use.request() instanceof TopicRequest.Delete));
+    return operation.isChannelRead();
   }
 
   /** Runs {@code task} after the holders of {@code keys}. A poll fails if one of them is stuck. */
