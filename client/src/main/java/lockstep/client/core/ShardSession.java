@@ -139,7 +139,10 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
   /** Ends takes and watches, lets submitted requests finish, and then ends the session. */
   void startClosing(RequestFailure failure) {
     failSubscriptions(failure);
-    channels.failQueuedAwaits(failure);
+    if (!requests.isClosing()) {
+      channels.failQueuedAwaits(failure);
+      requests.cancelRequests(Operation.AwaitNotice.class::isInstance);
+    }
     requests.startClosing();
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import lockstep.protocol.BundleId;
@@ -409,14 +410,16 @@ public final class ClientSession implements Request.Holder {
     sendAdmissible();
   }
 
-  /** Ends the waits for a value, lets other requests finish, and then ends the session. */
+  /** Cancels the requests whose operation satisfies {@code filter}. */
+  public void cancelRequests(Predicate<Operation> filter) {
+    Stream.concat(window.listUnsent().stream(), window.listUnanswered().stream())
+        .filter(request -> filter.test(request.getOperation()))
+        .forEach(Request::cancelOnLoop);
+  }
+
+  /** Lets submitted requests finish, and then ends the session. */
   public void startClosing() {
-    if (!isClosing) {
-      isClosing = true;
-      Stream.concat(window.listUnsent().stream(), window.listUnanswered().stream())
-          .filter(request -> request.getOperation() instanceof Operation.AwaitNotice)
-          .forEach(Request::cancelOnLoop);
-    }
+    isClosing = true;
     sendAdmissible();
   }
 
