@@ -390,7 +390,7 @@
       (handle [_ delivery]
         (Var/resetThreadBindingFrame frame)
         (let [run (HandlerRun/findCurrent)]
-          (Var/pushThreadBindings {HandlerRun/CONVEYED_RUN run})
+          (Var/pushThreadBindings {HandlerRun/CONVEYED_OWNER run})
           (handler-results/await-result delivery run (try (f delivery) (finally (Var/popThreadBindings)))))))))
 
 (defn- set-dead-letter [^ConsumerOptions options channel]
@@ -464,12 +464,19 @@
 
   Attempts
   - A value uses an attempt when its handler fails, when it cannot be decoded, when nack! gives it
-    back, and when its worker fails after the attempt has started. A value that was only prefetched,
-    or taken without consume, uses none if its client fails.
-  - With limited attempts, and for every redelivery, the start of an attempt is committed before
-    handler is called. That round trip counts against :concurrency.
-  - An unreachable shard, a quota or a shortage of disk or heap uses no attempt. The value is delayed
-    for up to 30 s, and :on-error gets the first such error.
+    back, and when its worker fails while its handler runs alone.
+  - A handler runs alone if its consumer has :concurrency 1 and is the only one of the process. With
+    limited attempts it also does once three deliveries of its value have ended without an attempt,
+    or one more for each factor of 16 in a :concurrency above 16. Its consumer then finishes its other
+    handlers first, and prefetches nothing. One handler of a process runs alone at a time.
+  - With limited attempts, and for every redelivery, the shard confirms the delivery before handler
+    is called. That round trip counts against :concurrency.
+  - A handler uses no attempt if it ends with :lockstep/unavailable, :lockstep/outcome-unknown or an
+    exception that one of them caused, as after waiting for a full channel. Neither does one that a
+    quota, a shortage of disk or heap, or the client's memory budget refuses. The value is delayed for
+    up to 30 s. :on-error gets the first such error, and each unknown outcome.
+  - :timeout-ms uses no attempt either if a read, a write, put! or >!! of handler has then been
+    waiting for 1 s, or for half of that timeout.
 
   Dead letters
   - A dead letter is the value as it was put, without its ordering key. To discard dead letters, pass
@@ -482,7 +489,7 @@
 
   Prefetching
   - Other workers cannot get prefetched values. They use at most half of the client's memory budget
-    for taken values.
+    for taken values. They start no handler once the client has heard of a seek! or a deletion.
   - Unless :concurrency is 1 without :prefetch, a handler's own ack! or nack! already fetches the next
     value. If no handler is free within 50 to 100 ms, that value returns to its position with its
     delivery count unchanged. It was taken all the same: its put on an unbuffered channel has

@@ -469,6 +469,13 @@ public sealed interface Operation {
   @Tag(101)
   record StartAttempt(DeliveryId delivery) implements Settlement {}
 
+  /**
+   * Like {@link StartAttempt}, but changes nothing, so a failure of the taker uses no attempt. From
+   * version 5. The leader logs only the result.
+   */
+  @Tag(104)
+  record GetAttemptNumber(DeliveryId delivery) implements Settlement {}
+
   /** Removes the value from its channel. */
   @Tag(22)
   record Ack(DeliveryId delivery) implements Settlement {}

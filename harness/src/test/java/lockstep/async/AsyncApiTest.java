@@ -15,6 +15,8 @@ class AsyncApiTest {
         "transducer",
         "consume",
         "attempt",
+        "postponement",
+        "revocation",
         "check",
         "identity",
         "late-reply",

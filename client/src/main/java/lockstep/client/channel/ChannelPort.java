@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import lockstep.client.core.Selection;
 import lockstep.client.core.TakeHandler;
 import lockstep.client.runtime.LocalTransaction;
+import lockstep.client.runtime.OperationOwner;
 import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.handle.PutOptions;
@@ -126,6 +127,7 @@ public final class ChannelPort {
     LocalTransaction.checkClusterAccess(channel);
     CompletableFuture<Supplier<Boolean>> outcome = new ParkingFuture<>();
     channel.writer.put(value, PutOptions.DEFAULTS, /* isCallerWaiting= */ true, outcome::complete);
+    OperationOwner.reportOperation(outcome, CompletableFuture::isDone);
     try {
       return outcome.get().get();
     } catch (InterruptedException e) {

@@ -35,7 +35,9 @@ final class DeliveryProcessor<T> {
     /**
      * Like {@link #RETRY}, but the value is not at fault: a shard is unreachable or has no room.
      */
-    POSTPONE
+    POSTPONE,
+    /** Like {@link #POSTPONE}, for a handler whose own wait has limited the rate of its retries. */
+    POSTPONE_BRIEFLY
   }
 
   /** The consumer's side of the work on one delivery. */
@@ -95,6 +97,7 @@ final class DeliveryProcessor<T> {
     private final Executor executor;
     private final Progress progress;
     private final int attemptNumber;
+    private final long startNanos = System.nanoTime();
 
     Attempt(TakeOutcome.Taken taken, int attemptNumber, Executor executor, Progress progress) {
       this.taken = taken;
@@ -116,12 +119,15 @@ final class DeliveryProcessor<T> {
       Delivery<T> delivery = decodeOrFail(null, this::failAttempt);
       if (delivery == null) {
         return;
-      }
-      if (timer == null) {
+      } else if (delivery.isRevoked()) {
+        // Decoding a large value takes a while.
+        delivery.getLease().markRevoked();
+        progress.finish(Verdict.SETTLED, null);
+      } else if (timer == null) {
         runHandler(
             handler,
             delivery,
-            new HandlerRun(DeliveryProcessor.this),
+            new HandlerRun(DeliveryProcessor.this, /* timeout= */ null),
             error -> endHandler(delivery, error));
       } else {
         runWithTimeout(timer, delivery);
@@ -141,12 +147,13 @@ final class DeliveryProcessor<T> {
     }
 
     private void runWithTimeout(HandlerTimer handlerTimer, Delivery<T> delivery) {
-      HandlerRun run = new HandlerRun(DeliveryProcessor.this);
+      HandlerRun run = new HandlerRun(DeliveryProcessor.this, options.timeout());
       Runnable timeoutAction =
           () -> {
+            boolean isWaiting = run.isWaitingForCluster();
             run.markEnded();
             progress.addOverdueHandlers(1);
-            continueAfter(delivery.getLease().reclaim(), () -> handleTimeout(delivery));
+            continueAfter(delivery.getLease().reclaim(), () -> handleTimeout(delivery, isWaiting));
           };
       handlerTimer.startTimeout(timeoutAction, executor);
       runHandler(
@@ -173,8 +180,12 @@ final class DeliveryProcessor<T> {
       var unused = future.thenRun(() -> executor.execute(step));
     }
 
-    /** Fails the attempt with a copy of {@code delivery}, on which no pin is left. */
-    private void handleTimeout(Delivery<T> delivery) {
+    /**
+     * Ends the attempt with a copy of {@code delivery}, on which no pin is left.
+     *
+     * @param isWaiting see {@link HandlerRun#isWaitingForCluster}
+     */
+    private void handleTimeout(Delivery<T> delivery, boolean isWaiting) {
       Throwable error =
           new TimeoutException(
               "the handler of "
@@ -182,6 +193,12 @@ final class DeliveryProcessor<T> {
                   + " has exceeded its timeout of "
                   + Objects.requireNonNull(options.timeout()).toMillis()
                   + " ms");
+      if (isWaiting) {
+        error.initCause(
+            new LockstepException(
+                ErrorType.UNAVAILABLE,
+                "the handler was waiting for room in a channel, for a shard or for capacity"));
+      }
       if (delivery.getLease().getState() == DeliveryState.SETTLED || taken.epoch().hasEnded()) {
         reportError(error);
         progress.finish(Verdict.SETTLED, null);
@@ -227,7 +244,8 @@ final class DeliveryProcessor<T> {
 
     private void failAttempt(Throwable error) {
       if (OutageBackoff.isCausedByOutage(error)) {
-        progress.finish(Verdict.POSTPONE, null);
+        boolean hasWaited = OutageBackoff.isTimeout(error, System.nanoTime() - startNanos);
+        progress.finish(hasWaited ? Verdict.POSTPONE_BRIEFLY : Verdict.POSTPONE, null);
       } else if (attemptNumber >= options.maxAttempts() && !taken.epoch().hasEnded()) {
         giveUp(error);
       } else {
@@ -351,7 +369,7 @@ final class DeliveryProcessor<T> {
       runHandler(
           deadLetter,
           (Delivery<Object>) copy,
-          new HandlerRun(DeliveryProcessor.this),
+          new HandlerRun(DeliveryProcessor.this, /* timeout= */ null),
           error -> {
             endMove(move, error);
             decide(copy, error, onFailure);
@@ -390,9 +408,9 @@ final class DeliveryProcessor<T> {
             + " until it accepts them");
   }
 
-  /** Reports only the first {@code error} of each outage. */
+  /** Reports the first {@code error} of each outage, and each write that may have been applied. */
   private void reportOutage(Throwable error) {
-    if (outageBackoff.recordRefusal(System.nanoTime())) {
+    if (outageBackoff.recordRefusal(System.nanoTime()) || OutageBackoff.isOutcomeUnknown(error)) {
       reportError(error);
     }
   }

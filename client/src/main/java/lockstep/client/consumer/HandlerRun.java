@@ -1,8 +1,11 @@
 package lockstep.client.consumer;
 
-import clojure.lang.Var;
-import lockstep.client.runtime.ResultFuture;
-import lockstep.function.ClientVars;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import lockstep.client.runtime.OperationOwner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  * inherits it, so that a {@link RunningConsumer#close} there does not wait long for its own
  * handler.
  */
-public final class HandlerRun {
-  /** The run of a Clojure handler. Futures, go blocks and bound functions convey it. */
-  public static final Var CONVEYED_RUN = ClientVars.createVar(null);
+public final class HandlerRun extends OperationOwner {
+  /** An operation that takes this long, or half of the handler's timeout, waits for something. */
+  private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_TRACKED_OPERATIONS = 16;
+
+  private record TrackedOperation(BooleanSupplier hasEnded, long startNanos) {}
 
   enum Phase {
     RUNNING,
@@ -23,15 +30,43 @@ public final class HandlerRun {
   final DeliveryProcessor<?> processor;
   volatile Phase phase = Phase.RUNNING;
 
-  HandlerRun(DeliveryProcessor<?> processor) {
+  private final long minWaitNanos;
+
+  /** The oldest unfinished operations, or null without a timeout. Guarded by this monitor. */
+  private final @Nullable List<TrackedOperation> operations;
+
+  HandlerRun(DeliveryProcessor<?> processor, @Nullable Duration timeout) {
     this.processor = processor;
+    minWaitNanos = timeout == null ? 0 : Math.min(MIN_WAIT_NANOS, timeout.toNanos() / 2);
+    operations = timeout == null ? null : new ArrayList<>();
   }
 
   /** Returns the run that the calling thread executes or was started by, or null. */
   public static @Nullable HandlerRun findCurrent() {
-    return ResultFuture.OWNER.get() instanceof HandlerRun run
-        ? run
-        : (HandlerRun) CONVEYED_RUN.deref();
+    return (HandlerRun) findCurrentOwner();
+  }
+
+  @Override
+  protected void addOperation(BooleanSupplier hasEnded) {
+    if (operations != null) {
+      synchronized (this) {
+        operations.removeIf(operation -> operation.hasEnded().getAsBoolean());
+        if (operations.size() < MAX_TRACKED_OPERATIONS) {
+          operations.add(new TrackedOperation(hasEnded, System.nanoTime()));
+        }
+      }
+    }
+  }
+
+  /** Returns whether a read or a write of this run waits for room, for a shard or for capacity. */
+  synchronized boolean isWaitingForCluster() {
+    long nowNanos = System.nanoTime();
+    return operations != null
+        && operations.stream()
+            .anyMatch(
+                operation ->
+                    nowNanos - operation.startNanos() >= minWaitNanos
+                        && !operation.hasEnded().getAsBoolean());
   }
 
   /** Records that the handler has returned, and only its result is pending. */

@@ -3,7 +3,6 @@ package lockstep.client.consumer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +64,7 @@ public final class RunningConsumer implements ChannelConsumer {
   private final ClientMemoryBudget.Share memory;
   private final HandlerPool executor;
   private final StartLimit startLimit;
+  private final AttemptStarter starter;
 
   /** Has this consumer from its start to its end. */
   private final Set<RunningConsumer> runningConsumers;
@@ -80,16 +80,15 @@ public final class RunningConsumer implements ChannelConsumer {
    */
   private final ArrayDeque<TakeOutcome.Taken> prefetched = new ArrayDeque<>();
 
-  /** The values whose {@link Operation.StartAttempt} is in flight. They count as running. */
-  private final Set<TakeOutcome.Taken> startingValues = new LinkedHashSet<>();
-
   /** The handlers that have started a thread or a stage that has called close. */
   private final Set<HandlerRun> closingRuns = new LinkedHashSet<>();
 
   /** The option, limited by the size of the last value; 0 before the first. */
   private int prefetchCount;
 
+  /** Includes the values that the {@link #starter} has. */
   private int runningCount;
+
   private int overdueCount;
 
   /** Acks and nacks in flight. */
@@ -103,6 +102,15 @@ public final class RunningConsumer implements ChannelConsumer {
 
   /** How many values have left the front of {@link #prefetched}. */
   private long startedCount;
+
+  /** A deletion may have revoked the values that left {@link #prefetched} below this count. */
+  private long uncheckedCount;
+
+  /**
+   * The values that are on their way back to a plain channel. Until they have arrived, the window
+   * is 0, and the values under way go back too, since they would pass them.
+   */
+  private int returningCount;
 
   private int windowSize;
   private boolean isEarlyValueCheckScheduled;
@@ -130,6 +138,7 @@ public final class RunningConsumer implements ChannelConsumer {
             BUSY_CONSUMER_COUNT,
             runtime.getCore().getBudget().requests::getUsedBytes,
             () -> ClientThreads.scheduleCheck(this::endStartPeriod, StartLimit.PERIOD_MILLIS));
+    this.starter = new AttemptStarter(runtime.getCore(), options, this, new StartEvents());
   }
 
   synchronized void start() {
@@ -216,9 +225,7 @@ public final class RunningConsumer implements ChannelConsumer {
       if (window != null) {
         window.close();
       }
-      List<TakeOutcome.Taken> unstartedValues = List.copyOf(startingValues);
-      startingValues.clear();
-      unstartedValues.forEach(this::cancelAttempt);
+      starter.close();
       advance();
     }
   }
@@ -228,11 +235,22 @@ public final class RunningConsumer implements ChannelConsumer {
   }
 
   private int getConcurrency() {
-    return options.concurrency() - Math.max(overdueCount - MAX_UNCOUNTED_OVERDUE_HANDLERS, 0);
+    return Math.min(
+        options.concurrency() - Math.max(overdueCount - MAX_UNCOUNTED_OVERDUE_HANDLERS, 0),
+        starter.getMaxHeldCount());
+  }
+
+  private boolean hasSuspects() {
+    return starter.getMaxHeldCount() != CrashIsolation.UNLIMITED;
+  }
+
+  private int getPrefetchCount() {
+    return hasSuspects() ? 0 : prefetchCount;
   }
 
   private int countEarlyValues() {
-    return prefetched.size() - Math.max(options.concurrency() - runningCount, 0) - prefetchCount;
+    int slotCount = Math.min(options.concurrency(), starter.getMaxHeldCount());
+    return prefetched.size() - Math.max(slotCount - runningCount, 0) - getPrefetchCount();
   }
 
   private void advance() {
@@ -249,21 +267,27 @@ public final class RunningConsumer implements ChannelConsumer {
     boolean givesBack = isStopping || concurrency <= 0;
     // The size precedes the requests of the handlers, and the values that go back.
     adjustWindow(concurrency);
-    if (givesBack) {
+    if (givesBack || hasSuspects()) {
       returnEarlyValues(countEarlyValues());
     }
+    starter.startSuspects(runningCount, /* isSettling= */ settlingCount > 0);
     int allowedCount =
-        prefetched.isEmpty() ? 0 : startLimit.countAllowedStarts(startingValues.size());
+        prefetched.isEmpty() ? 0 : startLimit.countAllowedStarts(starter.countPendingStarts());
     for (Executor next = firstExecutor;
         !prefetched.isEmpty() && (givesBack || (runningCount < concurrency && allowedCount-- > 0));
         next = executor) {
       TakeOutcome.Taken taken = prefetched.remove();
-      startedCount++;
+      boolean isUnchecked = startedCount++ < uncheckedCount;
       if (givesBack) {
         giveBack(taken, /* isEarly= */ false);
       } else {
         runningCount++;
-        startAttempt(taken, next);
+        if (taken.delivered().id().isPromised()
+            || (!isUnchecked && starter.canSkipRequest(taken))) {
+          next.execute(new Work(taken, 1, () -> {}));
+        } else {
+          starter.startAttempt(taken);
+        }
       }
     }
     if (!isEarlyValueCheckScheduled && countEarlyValues() > 0) {
@@ -281,11 +305,11 @@ public final class RunningConsumer implements ChannelConsumer {
 
   private void adjustWindow(int concurrency) {
     returnedCount = Math.min(returnedCount, runningCount);
-    long capacity = (long) concurrency + prefetchCount;
+    long capacity = (long) concurrency + getPrefetchCount();
     // A sole handler that settles its value and then takes from the channel must get the next one.
     boolean isSoleHandlerBusy = capacity == 1 && runningCount + prefetched.size() > 0;
     int size =
-        concurrency <= 0 || isSoleHandlerBusy || isDrained || isPaused
+        concurrency <= 0 || isSoleHandlerBusy || isDrained || isPaused || returningCount > 0
             ? 0
             : (int)
                 Math.min(Math.max(capacity - returnedCount, 0) + detachedCount, Integer.MAX_VALUE);
@@ -352,69 +376,37 @@ public final class RunningConsumer implements ChannelConsumer {
   /** Lets other workers have early values, if some of the first {@code arrivedCount} still wait. */
   private synchronized void checkEarlyValues(long arrivedCount) {
     isEarlyValueCheckScheduled = false;
-    int overdueValueCount =
-        (int) Math.min(countEarlyValues(), Math.max(arrivedCount - startedCount, 0));
-    if (overdueValueCount > 0) {
-      returnedCount += overdueValueCount;
-      adjustWindow(getConcurrency());
-      returnEarlyValues(overdueValueCount);
-    }
+    returnEarlyValues((int) Math.min(countEarlyValues(), Math.max(arrivedCount - startedCount, 0)));
     advance();
   }
 
   private void returnEarlyValues(int count) {
+    if (count > 0) {
+      returnedCount += count;
+      adjustWindow(getConcurrency());
+    }
     for (int index = 0; index < count; index++) {
       giveBack(prefetched.removeLast(), /* isEarly= */ true);
     }
   }
 
-  /**
-   * Commits the start of an attempt before the handler runs, since the shard cannot otherwise tell
-   * a value that has crashed its worker from one that the worker never ran. That is skipped if the
-   * attempts are unlimited and the attempt number is known.
-   */
-  private void startAttempt(TakeOutcome.Taken taken, Executor handlerExecutor) {
-    DeliveryId id = taken.delivered().id();
-    if (id.isPromised()
-        || (options.maxAttempts() == Integer.MAX_VALUE && taken.delivered().deliveryCount() == 1)) {
-      handlerExecutor.execute(new Work(taken, 1));
-      return;
+  /** Receives the outcomes of the {@link #starter}, under this consumer's monitor. */
+  private final class StartEvents implements AttemptStarter.Listener {
+    @Override
+    public void runHandler(TakeOutcome.Taken taken, int attemptNumber, Runnable slotRelease) {
+      executor.execute(new Work(taken, attemptNumber, slotRelease));
     }
-    startingValues.add(taken);
-    runtime
-        .getCore()
-        .submit(
-            new Operation.StartAttempt(id),
-            null,
-            ClientCore.NO_TIMEOUT,
-            new ResultHandler() {
-              @Override
-              public void handleResult(Result result) {
-                handleAttemptStart(taken, result);
-              }
 
-              @Override
-              public void handleFailure(RequestFailure failure) {
-                handleAttemptStart(taken, null);
-              }
-            });
-  }
-
-  private synchronized void handleAttemptStart(TakeOutcome.Taken taken, @Nullable Result result) {
-    if (!startingValues.remove(taken)) {
-      return;
+    @Override
+    public void cancelAttempt(TakeOutcome.Taken taken, boolean isUnseen) {
+      runningCount--;
+      giveBack(taken, /* isEarly= */ isUnseen);
     }
-    if (result instanceof Result.AttemptStarted started) {
-      executor.execute(new Work(taken, started.attemptNumber()));
-    } else {
-      cancelAttempt(taken);
-      advance();
-    }
-  }
 
-  private void cancelAttempt(TakeOutcome.Taken taken) {
-    runningCount--;
-    giveBack(taken, /* isEarly= */ false);
+    @Override
+    public void advance() {
+      RunningConsumer.this.advance();
+    }
   }
 
   private synchronized void endUnlessSettling() {
@@ -438,9 +430,20 @@ public final class RunningConsumer implements ChannelConsumer {
       TakeOutcome.Taken taken = new TakeOutcome.Taken(delivery, epoch);
       chargeBudget(taken, 1);
       synchronized (RunningConsumer.this) {
-        prefetched.add(taken);
+        if (returningCount > 0) {
+          giveBack(taken, /* isEarly= */ true);
+        } else {
+          prefetched.add(taken);
+        }
         adjustPrefetchCount(taken.countPayloadBytes());
         advance();
+      }
+    }
+
+    @Override
+    public void handleEndNotice() {
+      synchronized (RunningConsumer.this) {
+        uncheckedCount = startedCount + prefetched.size();
       }
     }
 
@@ -511,10 +514,21 @@ public final class RunningConsumer implements ChannelConsumer {
   private void giveBack(TakeOutcome.Taken taken, boolean isEarly) {
     DeliveryId id = taken.delivered().id();
     chargeBudget(taken, -1);
+    // A subscription orders only the values of one key, of which a consumer holds one at a time.
+    boolean keepsOrder = !id.channel().isTopicName();
+    if (keepsOrder) {
+      returningCount++;
+      adjustWindow(getConcurrency());
+    }
     settle(
         isEarly ? new Operation.ReturnUnseen(id) : new Operation.Nack(id, false),
-        this::handleSettled);
+        keepsOrder ? this::handleReturned : this::handleSettled);
     getWindow().releaseValue(id);
+  }
+
+  private synchronized void handleReturned() {
+    returningCount--;
+    handleSettled();
   }
 
   private void settle(Operation operation, Runnable onSettled) {
@@ -534,13 +548,15 @@ public final class RunningConsumer implements ChannelConsumer {
   private final class Work implements Runnable, DeliveryProcessor.Progress {
     private final TakeOutcome.Taken taken;
     private final int attemptNumber;
+    private final Runnable slotRelease;
     private final int startPeriod = startLimit.recordStart();
     private boolean hasSlot = true;
 
     /** The thread of {@link #run}, until that returns. Only that thread finds itself here. */
     private @Nullable Thread startingThread;
 
-    Work(TakeOutcome.Taken taken, int attemptNumber) {
+    Work(TakeOutcome.Taken taken, int attemptNumber, Runnable slotRelease) {
+      this.slotRelease = slotRelease;
       this.taken = taken;
       this.attemptNumber = attemptNumber;
     }
@@ -560,12 +576,17 @@ public final class RunningConsumer implements ChannelConsumer {
     public void releaseSlot() {
       synchronized (RunningConsumer.this) {
         if (hasSlot) {
-          hasSlot = false;
-          runningCount--;
+          freeSlot();
           detachedCount++;
           advance();
         }
       }
+    }
+
+    private void freeSlot() {
+      hasSlot = false;
+      runningCount--;
+      slotRelease.run();
     }
 
     @Override
@@ -590,15 +611,17 @@ public final class RunningConsumer implements ChannelConsumer {
                   ? new Operation.DelayedNack(id, delayMillis)
                   : new Operation.DelayedNack(id, delayMillis, failure),
               RunningConsumer.this::handleSettled);
-        } else if (verdict == DeliveryProcessor.Verdict.POSTPONE) {
-          long delayMillis = processor.outageBackoff.getDelayMillis();
+        } else if (verdict != DeliveryProcessor.Verdict.SETTLED) {
+          long delayMillis =
+              verdict == DeliveryProcessor.Verdict.POSTPONE
+                  ? processor.outageBackoff.getDelayMillis()
+                  : OutageBackoff.MIN_DELAY.toMillis();
           settle(new Operation.Postpone(id, delayMillis), RunningConsumer.this::handleSettled);
         }
         getWindow().releaseValue(id);
         startLimit.recordEnd(startPeriod);
         if (hasSlot) {
-          hasSlot = false;
-          runningCount--;
+          freeSlot();
           returnedCount = Math.max(returnedCount - 1, 0);
         } else {
           detachedCount--;
@@ -611,7 +634,7 @@ public final class RunningConsumer implements ChannelConsumer {
     }
 
     private void handleAcknowledged() {
-      if (taken.epoch().hasEnded()) {
+      if (taken.epoch().hasTakerEnded()) {
         reportError(
             new LockstepException(
                 ErrorType.DELIVERY_REVOKED,

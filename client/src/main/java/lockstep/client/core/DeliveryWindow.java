@@ -291,6 +291,7 @@ public final class DeliveryWindow extends RoutedCommand implements ConsumerWindo
 
   /** As {@link TakeQueue#handleDrained}. A window that was set later is submitted again. */
   void handleDrained(long nextSequence) {
+    commands.scheduler.callHandler(handler::handleEndNotice);
     if (size > 0 && firstSequence < nextSequence) {
       stopDemand(WindowHandler::handleDrained);
     } else {

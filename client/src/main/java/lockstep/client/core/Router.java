@@ -249,7 +249,7 @@ final class Router implements ConnectionPool.Listener {
       progressListener.run();
     } else if (message instanceof ServerMessage.ReadRefused refusal) {
       getCheckedShard(refusal.shard())
-          .failRead(refusal.readId(), RequestFailure.createLimitExceeded(refusal.reason()));
+          .failRead(refusal.readId(), RequestFailure.createShortage(refusal.reason()));
       progressListener.run();
     } else if (message instanceof ServerMessage.ReadDenied denied) {
       getCheckedShard(denied.shard())

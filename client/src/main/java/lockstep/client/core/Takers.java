@@ -44,6 +44,7 @@ final class Takers {
 
   private final Runnable sendDemandTask = this::sendDemand;
   private TakerEpoch epoch = new TakerEpoch(UNKNOWN_EPOCH);
+  private FeedEpochs feedEpochs = new FeedEpochs(epoch);
   private long lastDeliveryNumber;
   private int lastWindowId;
   private long reattachCount;
@@ -198,14 +199,15 @@ final class Takers {
     }
     lastDeliveryNumber = message.deliveryNumber();
     DeliveredValue delivery = message.delivery();
-    if (findEpoch(delivery) == null) {
+    TakerEpoch deliveryEpoch = findEpoch(delivery);
+    if (deliveryEpoch == null) {
       return;
     } else if (message.windowId() == Operation.SetWindow.NO_WINDOW) {
-      getQueue(delivery.id().channel()).handleDelivery(delivery, epoch);
+      getQueue(delivery.id().channel()).handleDelivery(delivery, deliveryEpoch);
       return;
     }
     DeliveryWindow window = windows.get(message.windowId());
-    if (window == null || !window.acceptDelivery(delivery, epoch)) {
+    if (window == null || !window.acceptDelivery(delivery, deliveryEpoch)) {
       giveBack(delivery);
     }
   }
@@ -213,7 +215,11 @@ final class Takers {
   /** Returns the epoch of {@code delivery}, or null if the delivery is already revoked. */
   @Nullable TakerEpoch findEpoch(DeliveredValue delivery) {
     advanceEpoch(delivery.takerEpoch());
-    return delivery.takerEpoch() == epoch.number ? epoch : null;
+    if (delivery.takerEpoch() != epoch.number) {
+      return null;
+    }
+    ObjectName channel = delivery.id().channel();
+    return channel.isTopicName() ? feedEpochs.getEpoch(channel) : epoch;
   }
 
   /** Has a value that the application has not seen redelivered, without using an attempt. */
@@ -227,6 +233,9 @@ final class Takers {
   }
 
   void handleDrained(ServerMessage.ChannelDrained notice) {
+    if (notice.channel().isTopicName()) {
+      feedEpochs.handleEndNotice(notice.channel(), notice.nextSequence());
+    }
     // Also without takes, since the shard remembers a deletion until the demand is cancelled.
     getQueue(notice.channel()).handleDrained(notice.nextSequence());
     forEachWindow(
@@ -246,13 +255,18 @@ final class Takers {
 
   private void replaceEpoch(long number) {
     epoch.end();
-    epoch = new TakerEpoch(number);
+    startEpoch(number);
     List.copyOf(queues.values()).forEach(TakeQueue::resetDemand);
     forEachWindow(DeliveryWindow::resetDemand);
   }
 
+  private void startEpoch(long number) {
+    epoch = new TakerEpoch(number);
+    feedEpochs = new FeedEpochs(epoch);
+  }
+
   void handleSessionOpened(long epochNumber, List<Request> unsentRequests) {
-    epoch = new TakerEpoch(epochNumber);
+    startEpoch(epochNumber);
     for (Request request : unsentRequests) {
       if (request.getOperation() instanceof Operation.AddDemand demand) {
         request.setOperation(

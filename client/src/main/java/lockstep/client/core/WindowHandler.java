@@ -16,6 +16,12 @@ public interface WindowHandler extends FailureHandler {
   /** As {@link TakeHandler#handleDrained}. The size is 0, until the next {@code setSize}. */
   void handleDrained();
 
+  /**
+   * The channel was drained or deleted, whatever the size. A deletion has revoked the values that
+   * were delivered so far. The {@link TakerEpoch} of a subscription's value tells that by itself.
+   */
+  default void handleEndNotice() {}
+
   /** The last call, after {@link DeliveryWindow#close} or the end of the client. */
   void handleClosed();
 }

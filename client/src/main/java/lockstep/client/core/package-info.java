@@ -40,7 +40,8 @@
  *   <li>A take sends {@code AddDemand}, which concurrent takes share. Its cancellation sends {@code
  *       ReduceDemand}, and a take whose value is already under way gets that value.
  *   <li>A consumer sends {@code SetWindow}, and again only when its size changes. {@code
- *       StartAttempt} precedes a handler if attempts are limited, or on a redelivery.
+ *       GetAttemptNumber} or {@code StartAttempt} precedes a handler if attempts are limited, or on
+ *       a redelivery.
  *   <li>A closing consumer, or a client with a full memory budget, gives values back by a {@code
  *       Nack} that uses no attempt. {@code CancelDemand} precedes that if more values may follow.
  *   <li>A take in {@code alts!} sends {@link Poll}, which only checks for a value if it precedes

@@ -104,7 +104,9 @@ public final class ClientRuntime {
   }
 
   public <T extends @Nullable Object> PendingResult<T> createPendingResult() {
-    return new PendingResult<>(callbackExecutor, core.getBudget().requests);
+    PendingResult<T> pending = new PendingResult<>(callbackExecutor, core.getBudget().requests);
+    OperationOwner.reportOperation(pending, PendingResult::hasEnded);
+    return pending;
   }
 
   /**
@@ -306,6 +308,8 @@ public final class ClientRuntime {
       return new LaggedException(subject, failure.missedCount());
     } else if (failure.kind() == RequestFailure.Kind.SNAPSHOT_LOST) {
       return new LockstepException(ErrorType.SNAPSHOT_LOST, message);
+    } else if (failure.denial() != null && failure.denial().isShortage()) {
+      return LockstepException.fromFailure(Result.Failed.createShortage(message));
     } else if (failure.denial() != null) {
       return new ForbiddenException(message, failure.denial());
     }

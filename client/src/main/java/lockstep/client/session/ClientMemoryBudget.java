@@ -118,7 +118,7 @@ public final class ClientMemoryBudget {
       this.holderIndex = NO_HOLDER;
       this.limitBytes = heapBytes / divisor;
       this.refusal =
-          RequestFailure.createLimitExceeded(
+          RequestFailure.createShortage(
               "the %s of this process exceed %d KiB, 1/%d of its maximum heap; %s, or raise -Xmx"
                   .formatted(content, limitBytes >> 10, divisor, remedy));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     with the request's result or {@link Result.NotApplied} once the shard answers, and
  *     exceptionally if the session ends first.
  * @param missedCount for {@code LAGGED}, the values that the subscription has missed
- * @param denial present exactly for {@code FORBIDDEN}
+ * @param denial present exactly for {@code FORBIDDEN} and for a {@link #createShortage shortage}
  */
 public record RequestFailure(
     Kind kind,
@@ -77,11 +77,19 @@ public record RequestFailure(
     return new RequestFailure(Kind.LIMIT_EXCEEDED, message, null);
   }
 
+  /** Returns a {@code LIMIT_EXCEEDED} for a request that can succeed later as it is. */
+  public static RequestFailure createShortage(String message) {
+    return new RequestFailure(
+        Kind.LIMIT_EXCEEDED, message, null, 0, Result.Failed.createShortage(message));
+  }
+
   /** Converts a shard's refusal of a read, a take or a watch. */
   public static RequestFailure createRefused(Result.Failed refusal) {
     return refusal.kind() == FailureKind.FORBIDDEN
         ? new RequestFailure(Kind.FORBIDDEN, refusal.message(), null, 0, refusal)
-        : createLimitExceeded(refusal.message());
+        : refusal.isShortage()
+            ? createShortage(refusal.message())
+            : createLimitExceeded(refusal.message());
   }
 
   /** Returns this failure with what {@code mapper} makes of its resolution, if it has one. */

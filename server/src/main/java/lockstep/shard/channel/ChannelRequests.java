@@ -351,8 +351,7 @@ public final class ChannelRequests {
       channel.queue.returnUnseenValue(held.delivery);
     } else if (settlement instanceof Operation.StartAttempt) {
       held.isAttemptStarted = true;
-      return new Result.AttemptStarted(
-          held.delivery.deliveryCount() - channel.queue.unattemptedCounts.get(id.valueId()));
+      return new Result.AttemptStarted(channel.getAttemptNumber(held));
     } else if (settlement instanceof Operation.DelayedNack nack) {
       channel.removeDelivery(held);
       channel.queue.delayValue(

@@ -9,7 +9,6 @@ import lockstep.memory.ResourcePressure;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ClientMessage.SequenceRange;
-import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -453,7 +452,7 @@ final class RequestAdmission {
   }
 
   private void refuseRequest(LeaderSession session, long sequence, String message) {
-    Result refusal = new Result.Failed(FailureKind.LIMIT_EXCEEDED, message);
+    Result refusal = Result.Failed.createShortage(message);
     term.rejectRequest(session.getId(), sequence, refusal);
   }
 }

@@ -57,6 +57,7 @@ final class RequiredPermissions {
         Operation.ReduceNotices.class,
         Operation.CheckDelivery.class,
         Operation.StartAttempt.class,
+        Operation.GetAttemptNumber.class,
         Operation.Ack.class,
         Operation.Nack.class,
         Operation.ReturnUnseen.class,

@@ -198,6 +198,9 @@ public final class ChannelOperations implements ChannelListener {
     } else if (operation instanceof Operation.PeekValues peek) {
       peekValues(session, sequence, peek);
       return;
+    } else if (operation instanceof Operation.GetAttemptNumber query) {
+      term.rejectRequest(sessionId, sequence, readAttemptNumber(sessionId, query.delivery()));
+      return;
     } else if (operation instanceof Operation.SetBuffer setting
         && tryRefuseBuffer(sessionId, sequence, setting)) {
       return;
@@ -227,6 +230,17 @@ public final class ChannelOperations implements ChannelListener {
             operation instanceof Operation.Postpone postpone
                 ? delayTimer.outageDelays.extendDelay(postpone)
                 : removeGrowth(operation)));
+  }
+
+  private Result readAttemptNumber(long sessionId, DeliveryId delivery) {
+    Channel channel = channelTable.findChannel(delivery.channel());
+    int attemptNumber = channel == null ? 0 : channel.findAttemptNumber(sessionId, delivery);
+    return attemptNumber > 0
+        ? new Result.AttemptStarted(attemptNumber)
+        : new Result.Failed(
+            FailureKind.DELIVERY_REVOKED,
+            "the session does not hold value %d of channel %s"
+                .formatted(delivery.valueId(), delivery.channel()));
   }
 
   /** The leader decides this, because the rule for applying a logged request cannot change. */

@@ -5,7 +5,6 @@ import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
 import lockstep.memory.MemoryPool;
-import lockstep.protocol.FailureKind;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -209,8 +208,7 @@ public final class LeaderMemory {
             || (resultBytes > MIN_THROTTLED_BYTES && isFullOfAbsentResults());
     return !isRefused
         ? null
-        : new Result.Failed(
-            FailureKind.LIMIT_EXCEEDED,
+        : Result.Failed.createShortage(
             describeOvercommit()
                 + ", and has no room for a result of "
                 + resultBytes
