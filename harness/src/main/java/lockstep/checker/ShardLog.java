@@ -8,6 +8,7 @@ import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
+import lockstep.storage.LostRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +39,19 @@ public record ShardLog(int shard, int shardCount, byte @Nullable [] seed, List<S
     }
   }
 
-  /** The deletion of a damaged segment of a topic by a forced recovery. */
-  public record DroppedSegment(long segmentId) implements Step {
+  /** The deletion of damaged blocks of a topic by a forced recovery. */
+  public record DroppedBlocks(LostRange range, int clusterVersion) implements Step {
     @Override
     public void applyTo(ShardState state) {
-      state.topics.dropSegment(segmentId);
+      StateRecovery.dropBlocks(state, range, clusterVersion);
+    }
+  }
+
+  /** A forced recovery without a surviving copy, before its {@link EpochStart}. */
+  public record StateLoss() implements Step {
+    @Override
+    public void applyTo(ShardState state) {
+      state.movedKeys.markStateLost();
     }
   }
 

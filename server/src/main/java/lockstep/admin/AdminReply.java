@@ -4,7 +4,9 @@ import java.util.List;
 import lockstep.cluster.ClusterDescriptor;
 import lockstep.cluster.Route;
 import lockstep.metrics.ActivityCounters;
+import lockstep.protocol.ObjectName;
 import lockstep.protocol.ShardRoute;
+import lockstep.shard.CopySummary;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.wire.Tag;
@@ -16,7 +18,7 @@ public sealed interface AdminReply {
   @Tag(0)
   record Done() implements AdminReply {}
 
-  /** The oldest values of {@code partition}, which is a noun phrase, are being deleted. */
+  /** Values of {@code partition}, which is a noun phrase, are being deleted. */
   @Tag(70)
   record DroppedValues(String partition, long valueCount) implements AdminReply {}
 
@@ -93,6 +95,19 @@ public sealed interface AdminReply {
   @Tag(21)
   record Survivors(
       List<Survivor> survivors, int highestEpoch, List<Integer> reachableShards, List<Route> routes)
+      implements AdminReply {}
+
+  /** The blocks that a copy lacks, in the order of each partition. */
+  @Tag(71)
+  record DamagedRanges(List<DamagedRange> ranges) implements AdminReply {}
+
+  /** Encoded blocks of a topic, in order. */
+  @Tag(72)
+  record Blocks(List<byte[]> blocks) implements AdminReply {}
+
+  /** The components of the same names of a {@link CopySummary}. */
+  @Tag(73)
+  record MovedKeys(List<CopySummary.MovedKey> movedKeys, List<ObjectName> pooledKeys)
       implements AdminReply {}
 
   /** What a replica is doing. */

@@ -4,6 +4,7 @@ import lockstep.cluster.ClusterDescriptor;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
+import lockstep.storage.LostRange;
 import lockstep.wire.Tag;
 
 /**
@@ -69,12 +70,18 @@ public sealed interface AdminRequest {
   record MoveKey(int shard, ObjectName key, int destination) implements AdminRequest {}
 
   /**
-   * Asks the leader of {@code shard} to delete a segment of a topic with the earlier ones of its
-   * partition. Answered with {@link AdminReply.DroppedValues}, or with {@link AdminReply.Done} if
-   * it is not retained.
+   * As {@link DropBlocks} for a whole segment, from a command of version 4. Answered with {@link
+   * AdminReply.DroppedValues}, or with {@link AdminReply.Done} if it is not retained.
    */
   @Tag(70)
   record DropSegment(int shard, long segmentId, boolean isDryRun) implements AdminRequest {}
+
+  /**
+   * Asks the leader of {@code shard}, which must support version 5, to delete the values of lost
+   * blocks. Answered as {@link DropSegment}.
+   */
+  @Tag(71)
+  record DropBlocks(int shard, LostRange range) implements AdminRequest {}
 
   /** A step of a backup, a restore or a forced recovery. */
   @Tag(20)

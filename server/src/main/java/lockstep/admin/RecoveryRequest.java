@@ -68,6 +68,10 @@ public sealed interface RecoveryRequest {
   record SkipAbsentVoters(List<Integer> shards, int epoch, long unixSeconds)
       implements RecoveryRequest {}
 
+  /** Carries out {@code request} on {@code copy}, which is on this node. */
+  @Tag(8)
+  record InspectCopy(Survivor copy, CopyRequest request) implements RecoveryRequest {}
+
   /** Refused if restored replicas of {@code heapBytes} in total do not fit on the node. */
   @Tag(150)
   record CheckCapacity(long heapBytes) implements RecoveryRequest {}

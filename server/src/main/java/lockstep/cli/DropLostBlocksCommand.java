@@ -4,11 +4,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import lockstep.admin.AdminReply;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.LostBlocks;
-import lockstep.admin.client.ShardAdmin;
+import lockstep.recovery.LostBlockRecovery;
 import lockstep.shard.topic.DamagedBlock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,11 +16,11 @@ import picocli.CommandLine.Option;
     name = "drop-lost-blocks",
     sortOptions = false,
     description = {
-      "Delete the files of topics that are damaged on every running replica, with the earlier values of their partitions.",
+      "Delete the values of topics whose blocks are damaged on every running replica.",
       "A subscription that needs those values then throws :lockstep/lagged."
     })
 final class DropLostBlocksCommand extends AdminCommand {
-  /** The servers delete the files after their next snapshots. */
+  /** Before version 5, the servers delete the files after their next snapshots. */
   private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(5);
 
   @Option(names = "--dry-run", description = "Print what would be deleted; change nothing.")
@@ -41,28 +40,28 @@ final class DropLostBlocksCommand extends AdminCommand {
       output.println("no block is known to be damaged on every running replica");
       return;
     }
-    ShardAdmin shards = new ShardAdmin(admin);
-    for (DamagedBlock block : blocks) {
-      if (shards.dropSegment(block.shard(), block.segmentId(), isDryRun)
-          instanceof AdminReply.DroppedValues dropped) {
-        List<Integer> absentNodeIds =
-            status.shards().get(block.shard()).replicas().stream()
-                .filter(nodeId -> !status.isNodeUp(nodeId))
-                .toList();
+    for (int shard : blocks.stream().map(DamagedBlock::shard).distinct().toList()) {
+      List<String> losses = LostBlockRecovery.dropLostBlocks(admin, status, shard, isDryRun);
+      List<Integer> absentNodeIds =
+          status.shards().get(shard).replicas().stream()
+              .filter(nodeId -> !status.isNodeUp(nodeId))
+              .toList();
+      if (losses.isEmpty()) {
+        output.printf("shard %d loses no value, because other copies have its blocks%n", shard);
+      }
+      for (String loss : losses) {
         output.printf(
-            "%s the oldest %d values of %s, up to segment %d of shard %d%s%n",
+            "%s %s on shard %d%s%n",
             isDryRun ? "would delete" : "deleted",
-            dropped.valueCount(),
-            dropped.partition(),
-            block.segmentId(),
-            block.shard(),
+            TerminalText.escapeControls(loss),
+            shard,
             absentNodeIds.isEmpty() ? "" : "; stopped nodes " + absentNodeIds + " may have them");
       }
     }
     output.flush();
     if (!isDryRun) {
       admin.awaitStatus(
-          "the deletion of the damaged files",
+          "the replacement of the damaged blocks",
           DELETION_TIMEOUT,
           current -> blocks.stream().noneMatch(block -> LostBlocks.isReported(current, block)));
     }

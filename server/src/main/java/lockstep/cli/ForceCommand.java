@@ -9,6 +9,7 @@ import lockstep.admin.Survivor;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.recovery.ForcedRecovery;
+import lockstep.recovery.RecoveryLosses;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,6 +21,7 @@ import picocli.CommandLine.Option;
       "It is final, and can lose acknowledged writes. If the servers can come back, start them instead."
     })
 final class ForceCommand extends AdminCommand {
+  private static final String KEY_FORMAT = "%-6s %-5s %-23s %s%n";
   private static final String LOSS_WARNING =
       """
       What may be lost on these shards:
@@ -113,9 +115,42 @@ final class ForceCommand extends AdminCommand {
     } else if (steps.isEmpty() && outdatedCount == 0) {
       output.println("nothing to force");
     }
-    if (steps.isEmpty()) {
-      return;
+    if (!steps.isEmpty()) {
+      printSteps(steps, emptyCount, output);
     }
+    printLosses(recovery.getLosses(), output);
+  }
+
+  private static void printLosses(RecoveryLosses losses, PrintWriter output) {
+    if (!losses.getTopicLosses().isEmpty()) {
+      output.printf(
+          "%nNo copy has these values intact. The subscriptions that need them will lag:%n");
+      losses
+          .getTopicLosses()
+          .forEach(loss -> output.println("  - " + TerminalText.escapeControls(loss)));
+    }
+    if (!losses.getKeyLosses().isEmpty()) {
+      output.printf("%nThese keys have moved, and lose writes even if their own shard works:%n");
+      output.printf(KEY_FORMAT, "SHARD", "POOL", "CONTINUES FROM", "KEY");
+    }
+    for (RecoveryLosses.KeyLoss loss : losses.getKeyLosses()) {
+      output.printf(
+          KEY_FORMAT,
+          loss.home(),
+          loss.pool(),
+          loss.isReverted() ? "its shard's older copy" : "the pool's chosen copy",
+          TerminalText.escapeControls(loss.key().toString()));
+    }
+    if (!losses.getUninspectedShards().isEmpty()) {
+      output.printf(
+          "%nThe topics and moved keys of shards %s were not checked, because their copies are"
+              + " loading, or on servers of an earlier release.%n",
+          losses.getUninspectedShards());
+    }
+  }
+
+  private static void printSteps(
+      List<ForcedRecovery.Step> steps, long emptyCount, PrintWriter output) {
     output.printf("%n%-6s %-12s %s%n", "SHARD", "LOST NODES", "CONTINUES FROM");
     for (ForcedRecovery.Step step : steps) {
       String lostNodes =

@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lockstep.cluster.ClusterDescriptor;
+import lockstep.replica.wal.SnapshotFormat;
 import lockstep.replica.wal.WalReplay;
 import lockstep.storage.DirectoryAdoption;
 import lockstep.storage.FileDisk;
 import lockstep.storage.InactiveStorage;
+import lockstep.storage.LostRange;
+import lockstep.storage.SegmentManifest;
+import lockstep.storage.SegmentScanner;
 import lockstep.storage.VersionPromise;
 import lockstep.transport.Address;
 import lockstep.wire.FormatVersion;
@@ -20,9 +24,9 @@ import lockstep.wire.FormatVersion;
 /**
  * Prepares the copied data directories of a stopped cluster for their servers.
  *
- * <p>It verifies every checksum, and that no snapshot is missing, before it changes anything. It
- * takes the files of a server that was started on the copy out of their quarantine, unless that
- * server has received replicas since.
+ * <p>It verifies every checksum, and that no snapshot or block of a topic is missing, before it
+ * changes anything. It takes the files of a server that was started on the copy out of their
+ * quarantine, unless that server has received replicas since.
  */
 public final class ClusterMove {
   /** {@code wasQuarantined}: a server had been started on the copy, and its files are back. */
@@ -47,11 +51,28 @@ public final class ClusterMove {
         WalReplay replay = new WalReplay();
         storage.replayRecords(replay);
         replay.finish(descriptor, storage.getSnapshots());
+        verifySegments(storage);
       }
       adoption.commit(ClusterDescriptor.CODEC.encode(descriptor));
       return new Adopted(adoption.getNodeId(), descriptor.clusterId(), adoption.isQuarantined());
     } catch (IOException failure) {
       throw new IOException("cannot adopt " + directory + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  /** The WAL has the blocks that no snapshot lists. */
+  private static void verifySegments(InactiveStorage storage) throws IOException {
+    for (int shard : storage.getSnapshots().listShards()) {
+      SegmentScanner scanner = storage.createScanner(shard);
+      for (SegmentManifest.Extent extent :
+          SnapshotFormat.readManifest(storage.getSnapshots(), shard).extents()) {
+        List<LostRange> ranges = scanner.findDamage(extent);
+        if (!ranges.isEmpty()) {
+          throw new IOException(
+              "the topic file %s is missing, truncated or damaged at offset %d: copy it again"
+                  .formatted(scanner.getFileName(extent.segmentId()), ranges.get(0).position()));
+        }
+      }
     }
   }
 

@@ -13,12 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
-import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.cluster.ClusterDescriptor;
@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * know to be committed. A quarantined copy counts up to its first damaged byte. If the copy has
  * every committed entry, transactions in flight commit or abort as a whole. A shard that only waits
  * keeps its replicas and sessions, and a replica that returns to it is saved as an unchosen file
- * only if it has entries that the leader lacks.
+ * only if it has entries that the leader lacks. The damaged topic blocks of the chosen copy are
+ * first repaired from the other copies of its history.
  *
  * <p>A forced history replaces another only if it descends from it, or if the operator named it
  * against that one; never by a clock, a term or a counter. A shard remembers its last 32 such
@@ -48,15 +49,12 @@ import org.jspecify.annotations.Nullable;
  * those of a key that had returned, and serves atoms and refs once shards 0 to 7 have leaders. A
  * pool keeps a return until all replicas of the home have it, and its last 512 KiB of returns in
  * any case. So only a copy that was rolled back, damaged or already replaced can lack a return that
- * no pool has. Its server then logs the keys that continue from their values at the move. In an
+ * no pool has. The plan names the keys that then continue from the copies at their homes. In an
  * unchosen file, a moved key has the value of its home's copy.
  *
  * <p>Servers keep a client's proof of lost writes in memory only.
  */
 public final class ForcedRecovery implements Closeable {
-  /** A server may first have to read all its quarantined files. */
-  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
-
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -94,12 +92,19 @@ public final class ForcedRecovery implements Closeable {
   private final ClusterAdmin admin;
   private final ClusterStatus status;
   private final List<Integer> historyNodeIds;
-  private final Map<Integer, AdminConnection> connections = new TreeMap<>();
+  private final CopyConnections connections;
+  private final RecoveryLosses losses;
   private final List<Step> steps = new ArrayList<>();
   private final List<ClusterStatus.Shard> waitingShards = new ArrayList<>();
 
   /** By shard, the histories that the servers' routes name. None of their copies may survive. */
   private final Map<Integer, List<Lineage>> routeLineages = new TreeMap<>();
+
+  /** By shard, the copies of the history that a step continues. */
+  private final Map<Integer, List<Survivor>> histories = new TreeMap<>();
+
+  /** The copy that each shard continues from, whether or not it is forced. */
+  private final Map<Integer, Survivor> copiesByShard = new TreeMap<>();
 
   private int highestEpoch;
   private boolean hasRecentLeader;
@@ -108,6 +113,8 @@ public final class ForcedRecovery implements Closeable {
     this.admin = admin;
     this.historyNodeIds = historyNodeIds;
     status = admin.getStatus();
+    connections = new CopyConnections(admin, status);
+    losses = new RecoveryLosses(connections);
   }
 
   /**
@@ -125,7 +132,33 @@ public final class ForcedRecovery implements Closeable {
       admin.getClock().sleep(SETTLING_INTERVAL);
       recovery = createPlan(admin, historyNodeIds);
     }
-    return recovery;
+    try {
+      recovery.findLosses();
+      return recovery;
+    } catch (IOException failure) {
+      recovery.close();
+      throw failure;
+    }
+  }
+
+  private void findLosses() throws IOException {
+    Set<Integer> forcedShards = new HashSet<>();
+    waitingShards.stream()
+        .filter(status::isOutdated)
+        .forEach(shard -> forcedShards.add(shard.id()));
+    for (Step step : steps) {
+      forcedShards.add(step.shard());
+      Survivor source = step.source();
+      if (source == null) {
+        copiesByShard.remove(step.shard());
+      } else {
+        copiesByShard.put(step.shard(), source);
+        losses.inspectTopics(source, requireNonNull(histories.get(step.shard())));
+      }
+    }
+    if (!forcedShards.isEmpty()) {
+      losses.inspectMoves(forcedShards, copiesByShard);
+    }
   }
 
   private static ForcedRecovery createPlan(ClusterAdmin admin, List<Integer> historyNodeIds)
@@ -147,6 +180,10 @@ public final class ForcedRecovery implements Closeable {
 
   public List<Step> getSteps() {
     return List.copyOf(steps);
+  }
+
+  public RecoveryLosses getLosses() {
+    return losses;
   }
 
   /** Returns the shards that have a majority, and only need to stop waiting for the rest. */
@@ -204,22 +241,9 @@ public final class ForcedRecovery implements Closeable {
   }
 
   private void planSteps() throws IOException {
-    List<AdminConnection.PendingReply> replies = new ArrayList<>();
-    for (ClusterDescriptor.NodeDescriptor node : status.descriptor().getCurrentNodes()) {
-      AdminReply.NodeStatus answer = status.nodeStatuses().get(node.nodeId());
-      if (answer != null && answer.descriptor() != null) {
-        AdminConnection connection = admin.connect(node.address());
-        connections.put(node.nodeId(), connection);
-        replies.add(connection.startStep(new RecoveryRequest.FindSurvivors(), STEP_TIMEOUT));
-      }
-    }
-    if (connections.isEmpty()) {
-      throw new IOException("no server answered at its address in the cluster's node list");
-    }
     List<Survivor> survivors = new ArrayList<>();
     Set<Integer> reachableShards = new HashSet<>();
-    for (AdminConnection.PendingReply reply : replies) {
-      AdminReply.Survivors answer = (AdminReply.Survivors) reply.await();
+    for (AdminReply.Survivors answer : connections.findSurvivors()) {
       survivors.addAll(answer.survivors());
       reachableShards.addAll(answer.reachableShards());
       for (Route route : answer.routes()) {
@@ -231,6 +255,9 @@ public final class ForcedRecovery implements Closeable {
     }
     for (Survivor survivor : survivors) {
       highestEpoch = Math.max(highestEpoch, Epochs.getEpoch(survivor.lastTerm()));
+      if (survivor.condition() == Survivor.Condition.RUNNING) {
+        copiesByShard.merge(survivor.shard(), survivor, BinaryOperator.maxBy(BY_RECENCY));
+      }
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       if (shard.leader() == null && reachableShards.contains(shard.id())) {
@@ -267,13 +294,14 @@ public final class ForcedRecovery implements Closeable {
       addStep(named, List.of(named), lineages);
       return;
     }
+    List<Integer> nodeIds = List.copyOf(connections.getNodeIds());
     // Equal copies are taken in rotation, which spreads the shards over the surviving nodes.
     Survivor best =
         copies.stream()
             .filter(copy -> copy.lastIndex() > 0)
             .max(
                 BY_RECENCY.thenComparingInt(
-                    copy -> Math.floorMod(copy.nodeId() + shard.id(), connections.size())))
+                    copy -> Math.floorMod(copy.nodeId() + shard.id(), nodeIds.size())))
             .orElse(null);
     boolean isOutdated = status.isOutdated(shard);
     if (canElectLeader(copies) && !(isOutdated && best != null && best.isQuarantined())) {
@@ -281,7 +309,7 @@ public final class ForcedRecovery implements Closeable {
         waitingShards.add(shard);
       }
     } else if (best == null) {
-      int nodeId = List.copyOf(connections.keySet()).get(shard.id() % connections.size());
+      int nodeId = nodeIds.get(shard.id() % nodeIds.size());
       steps.add(new Step(shard.id(), nodeId, null, shard.replicas(), lineages));
     } else {
       addStep(best, copies, listLineages(shard.id(), copies));
@@ -348,6 +376,7 @@ public final class ForcedRecovery implements Closeable {
             .map(Member::nodeId)
             .sorted()
             .toList();
+    histories.put(source.shard(), history);
     steps.add(new Step(source.shard(), source.nodeId(), source, lostNodeIds, parents));
   }
 
@@ -375,28 +404,27 @@ public final class ForcedRecovery implements Closeable {
 
   /** Carries out the steps, and waits until their shards have leaders. */
   public void execute() throws IOException {
+    losses.repairTopics();
     List<Integer> shardIds = waitingShards.stream().map(ClusterStatus.Shard::id).toList();
     if (!shardIds.isEmpty()) {
       RecoveryRequest request =
           new RecoveryRequest.SkipAbsentVoters(
               shardIds, highestEpoch + 1, admin.getClock().getInstant().getEpochSecond());
-      for (AdminConnection connection : connections.values()) {
-        connection.startStep(request, STEP_TIMEOUT).await();
+      for (int nodeId : connections.getNodeIds()) {
+        connections.runStep(nodeId, request);
       }
     }
     Progress progress = new Progress("Forced", steps.size());
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
-      requireNonNull(connections.get(step.nodeId()))
-          .startStep(
-              new RecoveryRequest.Force(
-                  step.shard(),
-                  highestEpoch + 1,
-                  step.source(),
-                  admin.getClock().getInstant().getEpochSecond(),
-                  step.parents()),
-              STEP_TIMEOUT)
-          .await();
+      connections.runStep(
+          step.nodeId(),
+          new RecoveryRequest.Force(
+              step.shard(),
+              highestEpoch + 1,
+              step.source(),
+              admin.getClock().getInstant().getEpochSecond(),
+              step.parents()));
       progress.countShard();
     }
     awaitLeaders(Stream.concat(shardIds.stream(), steps.stream().map(Step::shard)).toList());
@@ -432,6 +460,6 @@ public final class ForcedRecovery implements Closeable {
 
   @Override
   public void close() {
-    connections.values().forEach(AdminConnection::close);
+    connections.close();
   }
 }

@@ -35,8 +35,10 @@ import lockstep.replica.wal.WalRecord;
 import lockstep.replica.wal.WalRecord.Tombstone;
 import lockstep.replica.wal.WalRecord.Vote;
 import lockstep.shard.ClientEndpoint;
+import lockstep.shard.CopySummary;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
+import lockstep.storage.SegmentFiles;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -325,6 +327,17 @@ public final class ShardHost {
     return replica == null || replica.getRecovery().isUnchosen(getRoute())
         ? null
         : replica.describeSurvivor();
+  }
+
+  /** Returns null if the node has no replica. */
+  public @Nullable SegmentFiles findSegmentFiles() {
+    return replica == null ? null : replica.getSegments().getFiles();
+  }
+
+  /** Returns null if the node has no replica, or its state is not loaded. */
+  public @Nullable CopySummary createSummary() {
+    StateMachine machine = replica == null ? null : replica.acquireMachine();
+    return machine == null ? null : machine.createSummary();
   }
 
   /** Returns the shard's epoch, as far as this node knows. */

@@ -11,6 +11,7 @@ import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.topic.SegmentDrop;
+import lockstep.storage.LostRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +40,10 @@ public interface ShardLeader {
   void requestMove(ObjectName key, int destination);
 
   /**
-   * Deletes a segment of a topic and the earlier ones of its partition, even if subscriptions need
-   * them. Returns null if the segment is not retained.
+   * Logs the deletion of {@link StateMachine#dropBlocks}, even if subscriptions need the values.
+   * Returns null if the segment is not retained.
    */
-  @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun);
+  @Nullable SegmentDrop dropBlocks(LostRange range, boolean isDryRun);
 
   /**
    * On shard 0, logs {@code changed} with the next revision. It has the revision that it was

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import lockstep.storage.LostRange;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.TopicBlock;
 
@@ -43,8 +44,16 @@ public interface StateMachine {
    */
   List<TopicBlock> takeSealedBlocks();
 
-  /** Deletes a segment that is lost, and the earlier ones of its partition. It has no leader. */
-  void dropSegment(long segmentId);
+  /**
+   * Deletes the values of {@code range}, and seals fillers for its blocks. Before version 5 it
+   * deletes the segment and the earlier ones of its partition instead. The state has no leader.
+   */
+  void dropBlocks(LostRange range, int clusterVersion);
+
+  /** Records that this empty state replaces one of which no copy survives, before its epoch. */
+  void markStateLost();
+
+  CopySummary createSummary();
 
   /** Immutable state, which any thread may write out. Equal states write equal bytes. */
   interface Snapshot {

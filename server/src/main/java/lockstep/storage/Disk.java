@@ -20,6 +20,25 @@ public interface Disk {
   /** Creates an empty file, replacing any file of that name. */
   File createFile(String name) throws IOException;
 
+  /**
+   * Makes {@code target} a file with the content of {@code source}, replacing any file of that
+   * name, and syncs that content. Where the file system allows, it takes no space, and a later
+   * write then changes both.
+   */
+  default void linkFile(String source, String target) throws IOException {
+    try (File input = openFile(source);
+        File output = createFile(target)) {
+      long size = input.getSize();
+      for (long offset = 0; offset < size; ) {
+        ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(size - offset, 256 << 10));
+        input.read(offset, chunk);
+        output.write(offset, chunk.clear());
+        offset += chunk.capacity();
+      }
+      output.sync();
+    }
+  }
+
   /** Renames atomically, replacing any file named {@code target}. */
   void renameFile(String source, String target) throws IOException;
 

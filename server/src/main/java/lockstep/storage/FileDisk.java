@@ -156,6 +156,19 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void linkFile(String source, String target) throws IOException {
+    try (File file = openFile(source)) {
+      file.sync();
+    }
+    Files.deleteIfExists(directory.resolve(target));
+    try {
+      Files.createLink(directory.resolve(target), directory.resolve(source));
+    } catch (UnsupportedOperationException | FileSystemException noHardLinks) {
+      Disk.super.linkFile(source, target);
+    }
+  }
+
+  @Override
   public void renameFile(String source, String target) throws IOException {
     Files.move(
         directory.resolve(source), directory.resolve(target), StandardCopyOption.ATOMIC_MOVE);

@@ -5,15 +5,16 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads an incarnation that no server uses: a quarantined or copied one. It changes no file. */
+/** Reads an incarnation that no server uses: a quarantined or copied one. */
 public final class InactiveStorage implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(InactiveStorage.class);
 
-  private final Disk disk;
+  private final UncheckedDisk disk;
   private final NodeMetadata metadata;
   private final WalSegments segments;
   private final SnapshotStore snapshots;
@@ -53,8 +54,15 @@ public final class InactiveStorage implements Closeable {
     return metadata.incarnation();
   }
 
-  public SegmentStore getSegments() {
-    return new SegmentStore(disk, metadata.incarnation());
+  public SegmentScanner createScanner(int shard) {
+    return new SegmentScanner(disk, new FileNames(getIncarnation()).getTopicPrefix(shard));
+  }
+
+  /** Returns the segments of {@code shard} in a quarantine, in which a repair may write blocks. */
+  public SegmentFiles openQuarantinedSegments(int shard, SegmentStore.ManifestReader reader) {
+    String prefix = new FileNames(getIncarnation()).getTopicPrefix(shard);
+    return SegmentStore.openFiles(
+        disk.disk(), FileNames.QUARANTINE_PREFIX + prefix, new AtomicReference<>(), reader);
   }
 
   public SnapshotStore getSnapshots() {

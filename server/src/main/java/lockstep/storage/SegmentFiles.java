@@ -114,9 +114,9 @@ public final class SegmentFiles {
       }
       TopicBlock block;
       while ((block = queuedBlocks.poll()) != null) {
-        if (isNext(block.segmentId(), block.position())) {
+        if (block.isFiller() || isNext(block.segmentId(), block.position())) {
           try {
-            appendBlock(block.encode());
+            storeBlock(block.encode());
           } catch (IOException failure) {
             writeFailure = failure;
             throw failure;
@@ -127,16 +127,36 @@ public final class SegmentFiles {
     }
   }
 
-  /** Appends those of {@code blocks} that continue their segments. */
+  /** Appends those of {@code blocks} that continue their segments, and writes all fillers. */
   public void appendBlocks(List<TopicBlock.Encoded> blocks) throws IOException {
     synchronized (owner) {
       writeQueuedBlocks();
       for (TopicBlock.Encoded block : blocks) {
-        if (isNext(block.getSegmentId(), block.getPosition())) {
-          appendBlock(block);
-        }
+        storeBlock(block);
       }
     }
+  }
+
+  /** Takes over the segments of {@code source}, which is in the same directory, as they are. */
+  public void linkSegments(SegmentFiles source) throws IOException {
+    synchronized (owner) {
+      writeQueuedBlocks();
+      for (SegmentManifest.Extent extent : source.listExtents()) {
+        long segmentId = extent.segmentId();
+        try {
+          disk.linkFile(source.prefix + segmentId, prefix + segmentId);
+        } catch (NoSuchFileException missing) {
+          // An earlier replica may have left a file of another history.
+          disk.createFile(prefix + segmentId).close();
+        }
+        storedBytes.addAndGet(extent.byteCount() - lengths.put(segmentId, extent.byteCount()));
+        hasUnsyncedName = true;
+      }
+    }
+  }
+
+  public SegmentScanner createScanner() {
+    return new SegmentScanner(disk, prefix);
   }
 
   /** Durably overwrites damaged blocks with {@code blocks}. */
@@ -144,7 +164,7 @@ public final class SegmentFiles {
     synchronized (owner) {
       writeQueuedBlocks();
       for (TopicBlock.Encoded block : blocks) {
-        if (isOwner() && block.getEndPosition() <= lengths.get(block.getSegmentId())) {
+        if (isStored(block)) {
           writeBlock(block);
         }
       }
@@ -212,7 +232,7 @@ public final class SegmentFiles {
     }
   }
 
-  private static TopicBlock.Encoded readBlock(Disk.File file, long segmentId, int position)
+  static TopicBlock.Encoded readBlock(Disk.File file, long segmentId, int position)
       throws IOException {
     byte[] header = new byte[TopicBlock.HEADER_BYTES];
     file.read(position, ByteBuffer.wrap(header));
@@ -305,10 +325,18 @@ public final class SegmentFiles {
         && !requireNonNull(deletionManifest).hasDeleted(segmentId);
   }
 
-  private void appendBlock(TopicBlock.Encoded block) throws IOException {
-    writeBlock(block);
-    lengths.put(block.getSegmentId(), block.getEndPosition());
-    storedBytes.addAndGet(block.bytes().length);
+  private boolean isStored(TopicBlock.Encoded block) {
+    return isOwner() && block.getEndPosition() <= lengths.get(block.getSegmentId());
+  }
+
+  private void storeBlock(TopicBlock.Encoded block) throws IOException {
+    if (isNext(block.getSegmentId(), block.getPosition())) {
+      writeBlock(block);
+      lengths.put(block.getSegmentId(), block.getEndPosition());
+      storedBytes.addAndGet(block.bytes().length);
+    } else if (block.isFiller() && isStored(block)) {
+      writeBlock(block);
+    }
   }
 
   private void writeBlock(TopicBlock.Encoded block) throws IOException {

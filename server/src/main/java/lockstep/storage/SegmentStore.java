@@ -30,7 +30,15 @@ public final class SegmentStore {
   public SegmentFiles openShard(int shard, ManifestReader manifestReader) {
     AtomicReference<@Nullable SegmentFiles> owner =
         ownersByShard.computeIfAbsent(shard, unused -> new AtomicReference<>());
-    SegmentFiles files = new SegmentFiles(disk, names.getTopicPrefix(shard), owner, manifestReader);
+    return openFiles(disk, names.getTopicPrefix(shard), owner, manifestReader);
+  }
+
+  static SegmentFiles openFiles(
+      Disk disk,
+      String prefix,
+      AtomicReference<@Nullable SegmentFiles> owner,
+      ManifestReader manifestReader) {
+    SegmentFiles files = new SegmentFiles(disk, prefix, owner, manifestReader);
     owner.set(files);
     return files;
   }

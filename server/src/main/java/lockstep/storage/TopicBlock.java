@@ -37,6 +37,8 @@ public record TopicBlock(
   private static final int LENGTH_OFFSET = 4;
   private static final int SEGMENT_OFFSET = 8;
   private static final int POSITION_OFFSET = 16;
+  private static final int FIRST_VALUE_OFFSET = 20;
+  private static final int COUNT_OFFSET = 28;
 
   /** A verified block in its stored form. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -49,6 +51,14 @@ public record TopicBlock(
         throw new DamagedStorageException("a block of a topic fails its checksum");
       }
       return new Encoded(bytes);
+    }
+
+    public static List<Encoded> verifyAll(List<byte[]> encodings) throws DamagedStorageException {
+      List<Encoded> blocks = new ArrayList<>();
+      for (byte[] bytes : encodings) {
+        blocks.add(verify(bytes));
+      }
+      return blocks;
     }
 
     /** Reads the next block of {@code input}, or returns null at its end. */
@@ -77,6 +87,18 @@ public record TopicBlock(
       return getPosition() + bytes.length;
     }
 
+    long getFirstOffset() {
+      return ByteBuffer.wrap(bytes).getLong(FIRST_VALUE_OFFSET);
+    }
+
+    long getEndOffset() {
+      return getFirstOffset() + ByteBuffer.wrap(bytes).getInt(COUNT_OFFSET);
+    }
+
+    boolean isFiller() {
+      return getEndOffset() == getFirstOffset();
+    }
+
     /** Returns this block at the same position of segment {@code segmentId}. */
     public Encoded withSegmentId(long segmentId) {
       ByteBuffer copy = ByteBuffer.wrap(bytes.clone()).putLong(SEGMENT_OFFSET, segmentId);
@@ -84,7 +106,7 @@ public record TopicBlock(
     }
 
     public TopicBlock decode() {
-      ByteBuffer buffer = ByteBuffer.wrap(bytes).position(POSITION_OFFSET + Integer.BYTES);
+      ByteBuffer buffer = ByteBuffer.wrap(bytes).position(FIRST_VALUE_OFFSET);
       long firstOffset = buffer.getLong();
       long[] timesMillis = new long[buffer.getInt()];
       List<byte[]> values = new ArrayList<>(timesMillis.length);
@@ -99,6 +121,14 @@ public record TopicBlock(
     }
   }
 
+  /**
+   * Returns whether this block only takes the position of lost ones. Its first offset is then the
+   * one after their values. Only a shard of version 5 or later has such blocks.
+   */
+  public boolean isFiller() {
+    return values.isEmpty();
+  }
+
   public Encoded encode() {
     ByteBuffer buffer = ByteBuffer.allocate(byteCount).position(LENGTH_OFFSET);
     buffer.putInt(byteCount).putLong(segmentId).putInt(position);
@@ -107,6 +137,12 @@ public record TopicBlock(
       buffer.putLong(timesMillis[index]).putInt(values.get(index).length).put(values.get(index));
     }
     return new Encoded(buffer.putInt(0, computeChecksum(buffer.array())).array());
+  }
+
+  /** Returns whether the header at {@code index} of {@code buffer} names that location. */
+  static boolean hasHeader(ByteBuffer buffer, int index, long segmentId, int position) {
+    return buffer.getInt(index + POSITION_OFFSET) == position
+        && buffer.getLong(index + SEGMENT_OFFSET) == segmentId;
   }
 
   /** Returns the size of the block that starts with {@code header}. */

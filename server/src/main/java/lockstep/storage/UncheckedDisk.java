@@ -1,6 +1,7 @@
 package lockstep.storage;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -23,8 +24,11 @@ record UncheckedDisk(Disk disk) implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
-    return disk.openFile(
-        disk.listFiles().contains(name) ? name : FileNames.QUARANTINE_PREFIX + name);
+    try {
+      return disk.openFile(name);
+    } catch (NoSuchFileException missing) {
+      return disk.openFile(FileNames.QUARANTINE_PREFIX + name);
+    }
   }
 
   @Override

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterAdmin;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
+import lockstep.client.LockstepClient;
 import lockstep.local.FreeAddresses;
 import lockstep.local.LocalCluster;
 import lockstep.recovery.BackupFile;
@@ -146,6 +148,29 @@ class ForceCommandTest {
         client.call("increment-counters!");
         assertThat(client.call("read-counters", 3)).isEqualTo(List.of(2L, 1L, 2L));
       }
+    }
+  }
+
+  @Test
+  void planNamesTheKeyOfAWorkingShardThatALostPoolHas() throws IOException {
+    try (TestCluster cluster =
+            TestCluster.start(options -> options.setReplicaCount(1).setShardCount(3));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      ClusterStatus status = cluster.awaitHealthy();
+      List<String> names =
+          IntStream.range(0, 100)
+              .mapToObj(index -> "balance/" + index + "/")
+              .filter(name -> status.locateObject(name).id() == 1)
+              .toList();
+      client.atom(names.get(0)).create(1L);
+      client.atom(names.get(1)).create(1L);
+      runCommand("move-key", names.get(0), 0, "--servers", cluster.getServerList()).requireOutput();
+      runCommand("move-key", names.get(1), 2, "--servers", cluster.getServerList()).requireOutput();
+      cluster.kill(requireNonNull(status.shards().get(0).leader()));
+
+      assertThat(awaitPlan(cluster))
+          .containsPattern("1 +0 +its shard's older copy +" + names.get(0))
+          .doesNotContain(names.get(1));
     }
   }
 

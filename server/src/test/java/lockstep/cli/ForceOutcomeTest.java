@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lockstep.admin.AdminReply;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminRequest;
+import lockstep.admin.CopyRequest;
 import lockstep.admin.NodeRelease;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
@@ -263,6 +264,9 @@ class ForceOutcomeTest {
             null);
       } else if (recover.step() instanceof RecoveryRequest.FindSurvivors) {
         return new AdminReply.Survivors(survivors, 0, List.of(), List.of());
+      } else if (recover.step() instanceof RecoveryRequest.InspectCopy inspect
+          && inspect.request() instanceof CopyRequest.FindDamage) {
+        return new AdminReply.DamagedRanges(List.of());
       }
       return new AdminReply.Done();
     }

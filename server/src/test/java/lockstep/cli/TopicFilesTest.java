@@ -263,7 +263,7 @@ class TopicFilesTest {
       long missedCount =
           catchThrowableOfType(LaggedException.class, subscription::getStatistics).getMissedCount();
       assertThat(plan)
-          .contains("the oldest " + missedCount + " values of partition 0 of topic \"events\"");
+          .contains("would delete " + missedCount + " values of partition 0 of topic \"events\"");
       cluster.awaitHealthy();
       runCommand("backup", "--servers", servers, "--output", directory.resolve("later.backup"))
           .requireOutput();

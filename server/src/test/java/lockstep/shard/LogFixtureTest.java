@@ -22,6 +22,7 @@ import lockstep.shard.topic.PartChange;
 import lockstep.shard.topic.TopicChange;
 import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.topic.TopicLayout;
+import lockstep.storage.LostRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
@@ -45,8 +46,8 @@ class LogFixtureTest {
           "d203046e616d65", new Command.ChangeTopic(new TopicCommand.Delete(NAME)),
           "d208046e616d658827", new Command.ChangeTopic(new TopicCommand.Trim(NAME, 5000)));
 
-  /** The bytes of the commands with which version 5 coordinates the changes of topics. */
-  private static final Map<String, TopicCommand> COORDINATION_COMMANDS =
+  /** The bytes of the commands for topics that version 5 has added. */
+  private static final Map<String, TopicCommand> VERSION_5_COMMANDS =
       Map.of(
           "d214046e616d6502b817a01f",
           new TopicCommand.CreateGeneration(NAME, new TopicSettings(2, 3000, 4000)),
@@ -61,7 +62,9 @@ class LogFixtureTest {
           new TopicCommand.ReleasePartition(NAME),
           "d219046e616d650702b817a01f01020304",
           new TopicCommand.SetPartition(
-              NAME, 7, new TopicSettings(2, 3000, 4000), new TopicLayout(1, 2, 3, 4)));
+              NAME, 7, new TopicSettings(2, 3000, 4000), new TopicLayout(1, 2, 3, 4)),
+          "d21e0102030405",
+          new TopicCommand.DropBlocks(new LostRange(1, 2, 3, 4, 5)));
 
   @Test
   void everyCommandReachesTheBytesOfTheRelease() throws IOException {
@@ -83,8 +86,7 @@ class LogFixtureTest {
       }
     }
     Map<String, Command> commands = new HashMap<>(OTHER_COMMANDS);
-    COORDINATION_COMMANDS.forEach(
-        (hex, change) -> commands.put(hex, new Command.ChangeTopic(change)));
+    VERSION_5_COMMANDS.forEach((hex, change) -> commands.put(hex, new Command.ChangeTopic(change)));
     commands.forEach(
         (hex, command) -> {
           byte[] entry = HexFormat.of().parseHex(hex);

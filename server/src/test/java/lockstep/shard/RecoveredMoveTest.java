@@ -313,6 +313,46 @@ class RecoveredMoveTest {
     assertThat(fixture.readValue(key)).isEmpty();
   }
 
+  /** An idle key would return home. */
+  private void preventMoves() {
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.OfferKey);
+  }
+
+  private void forceEmptyShard(int shard) {
+    StateMachine empty = fixture.factory.createEmpty(shard, SHARD_COUNT);
+    empty.markStateLost();
+    forceShard(shard, empty, 1);
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ADOPT_APPLIED", "RETURN_APPLIED", "SECOND_ADOPT_APPLIED"})
+  void emptyHomeKeepsOnlyAKeyThatAPoolStillOwns(Stage stage) {
+    advanceTo(stage);
+    preventMoves();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    forceEmptyShard(HOME);
+    fixture.takeHeldMessages();
+    expected = stage == Stage.RETURN_APPLIED ? "" : expected;
+    checkKey(fixture);
+    moveKey(SECOND_POOL);
+    expected += "!!!";
+    checkKey(fixture);
+  }
+
+  @Test
+  void keyOfAnEmptyPoolKeepsAllButItsLastWrites() {
+    advanceTo(Stage.ADOPT_APPLIED);
+    preventMoves();
+    for (int round = 0; round < 2; round++) {
+      appendOn(POOL, "b");
+      fixture.advanceTime(Duration.ofSeconds(3));
+    }
+    fixture.takeHeldMessages();
+    forceEmptyShard(POOL);
+    checkKey(fixture);
+  }
+
   @Test
   void keyOfAPoolThatForgetsItTakesTheCopyOfItsHome() {
     StateMachine survivor = copyState(POOL);

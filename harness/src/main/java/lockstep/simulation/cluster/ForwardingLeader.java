@@ -15,6 +15,7 @@ import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.topic.SegmentDrop;
+import lockstep.storage.LostRange;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call to another leader. A subclass overrides those that it observes. */
@@ -56,8 +57,8 @@ public abstract class ForwardingLeader implements ShardLeader {
   }
 
   @Override
-  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
-    return leader.dropSegment(segmentId, isDryRun);
+  public @Nullable SegmentDrop dropBlocks(LostRange range, boolean isDryRun) {
+    return leader.dropBlocks(range, isDryRun);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package lockstep.simulation.cluster;
 
 import java.util.List;
+import lockstep.shard.CopySummary;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
+import lockstep.storage.LostRange;
 import lockstep.storage.TopicBlock;
 
 /** Passes every call to another state machine. A subclass overrides those that it observes. */
@@ -56,7 +58,17 @@ public abstract class ForwardingStateMachine implements StateMachine {
   }
 
   @Override
-  public void dropSegment(long segmentId) {
-    delegate.dropSegment(segmentId);
+  public void dropBlocks(LostRange range, int clusterVersion) {
+    delegate.dropBlocks(range, clusterVersion);
+  }
+
+  @Override
+  public void markStateLost() {
+    delegate.markStateLost();
+  }
+
+  @Override
+  public CopySummary createSummary() {
+    return delegate.createSummary();
   }
 }

@@ -171,7 +171,7 @@ public record ClusterStatus(
 
   /**
    * Returns whether every replica is a caught-up voter whose disk works and is known to be current,
-   * and no key is stuck.
+   * no key is stuck, and no block of a topic is known to be damaged.
    */
   public boolean isHealthy() {
     return shards.stream().allMatch(Shard::isHealthy)
@@ -180,7 +180,10 @@ public record ClusterStatus(
             .filter(Objects::nonNull)
             .allMatch(
                 health ->
-                    health.isVerified() && !health.isDegraded() && health.stuckKeys().isEmpty());
+                    health.isVerified()
+                        && !health.isDegraded()
+                        && health.stuckKeys().isEmpty()
+                        && health.topics().damagedBlocks().isEmpty());
   }
 
   /**

@@ -21,6 +21,7 @@ import lockstep.protocol.ValueState;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.move.MovedKeys;
+import lockstep.storage.LostRange;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of shards, and follows a leader that moves. */
@@ -161,9 +162,9 @@ public final class ShardAdmin {
         .report();
   }
 
-  /** Returns the answer to {@link AdminRequest.DropSegment}. */
-  public AdminReply dropSegment(int shard, long segmentId, boolean isDryRun) throws IOException {
-    return sendToLeader(shard, new AdminRequest.DropSegment(shard, segmentId, isDryRun));
+  /** Sends {@link AdminRequest.DropBlocks}, and does not wait for its commit. */
+  public void dropBlocks(int shard, LostRange range) throws IOException {
+    sendToLeader(shard, new AdminRequest.DropBlocks(shard, range));
   }
 
   private AdminReply sendToLeader(int shard, AdminRequest request) throws IOException {

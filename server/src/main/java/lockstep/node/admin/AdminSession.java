@@ -14,6 +14,7 @@ import lockstep.replica.ShardHost;
 import lockstep.replica.leader.Leadership;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
+import lockstep.storage.LostRange;
 import lockstep.transport.Connection;
 import lockstep.wire.Codec;
 import lockstep.wire.WireReader;
@@ -76,7 +77,15 @@ public final class AdminSession implements InboundSession {
     } else if (request instanceof AdminRequest.MoveKey move) {
       cluster.getShards().executeOnHost(move.shard(), host -> moveKey(host, move));
     } else if (request instanceof AdminRequest.DropSegment drop) {
-      cluster.getShards().executeOnHost(drop.shard(), host -> dropSegment(host, drop));
+      LostRange range = LostRange.ofSegment(drop.segmentId());
+      cluster
+          .getShards()
+          .executeOnHost(drop.shard(), host -> dropBlocks(host, range, drop.isDryRun()));
+    } else if (request instanceof AdminRequest.DropBlocks drop) {
+      cluster
+          .getShards()
+          .executeOnHost(
+              drop.shard(), host -> dropBlocks(host, drop.range(), /* isDryRun= */ false));
     }
   }
 
@@ -88,15 +97,15 @@ public final class AdminSession implements InboundSession {
     sendOutcome(leadership == null ? describeFollower(host) : null);
   }
 
-  private void dropSegment(ShardHost host, AdminRequest.DropSegment request) {
+  private void dropBlocks(ShardHost host, LostRange range, boolean isDryRun) {
     Leadership leadership = host.getLeadership();
     if (leadership == null) {
       sendOutcome(describeFollower(host));
       return;
     }
-    leadership.dropSegment(
-        request.segmentId(),
-        request.isDryRun(),
+    leadership.dropBlocks(
+        range,
+        isDryRun,
         drop ->
             send(
                 drop == null

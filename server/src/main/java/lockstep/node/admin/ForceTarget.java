@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import lockstep.admin.AdminReply;
+import lockstep.admin.CopyRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
@@ -22,9 +23,11 @@ import lockstep.replica.ShardHost;
 import lockstep.replica.ShardLoop;
 import lockstep.replica.recovery.ForcedState;
 import lockstep.replica.recovery.QuarantinedReplica;
+import lockstep.shard.CopySummary;
 import lockstep.shard.StateMachineFactory;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.InactiveStorage;
+import lockstep.storage.SegmentFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +94,47 @@ final class ForceTarget {
       }
     }
     return List.copyOf(quarantinedReplicas.keySet());
+  }
+
+  CompletableFuture<AdminReply> inspectCopy(Survivor copy, CopyRequest request) {
+    int shard = copy.shard();
+    if (copy.isQuarantined()) {
+      return RecoverySession.runInBackground(node, () -> inspectQuarantine(copy, request));
+    } else if (shard < 0 || shard >= getDescriptor().shardCount()) {
+      return RecoverySession.refuse("the cluster has no shard " + shard);
+    }
+    return CompletableFuture.completedFuture(cluster.getShards().getHost(shard))
+        .thenComposeAsync(
+            host -> {
+              SegmentFiles files = host.findSegmentFiles();
+              Survivor current = host.describeSurvivor();
+              if (files == null
+                  || current == null
+                  || current.lineage().getForceId() != copy.lineage().getForceId()) {
+                return RecoverySession.refuse(
+                    "the replica of shard " + shard + " has changed: repeat the command");
+              }
+              CopySummary summary =
+                  CopyInspector.needsSummary(request) ? host.createSummary() : null;
+              return RecoverySession.runInBackground(
+                  node,
+                  () ->
+                      new CopyInspector(files, () -> summary, getDescriptor().version())
+                          .answerRequest(request));
+            },
+            cluster.getShards().getOwner(shard));
+  }
+
+  private synchronized AdminReply inspectQuarantine(Survivor copy, CopyRequest request)
+      throws IOException {
+    QuarantinedReplica replica = getQuarantinedReplica(copy.shard(), copy);
+    StateMachineFactory factory = node.getEnvironment().stateMachineFactory();
+    return new CopyInspector(
+            replica.openSegments(),
+            () ->
+                replica.loadState(factory, getDescriptor().shardCount()).machine().createSummary(),
+            getDescriptor().version())
+        .answerRequest(request);
   }
 
   CompletableFuture<AdminReply> skipAbsentVoters(
@@ -166,11 +210,16 @@ final class ForceTarget {
     } else if (!source.isQuarantined()) {
       return Optional.empty();
     }
+    return Optional.of(getQuarantinedReplica(shard, source).loadState(factory, shardCount));
+  }
+
+  private synchronized QuarantinedReplica getQuarantinedReplica(int shard, Survivor source)
+      throws IOException {
     QuarantinedReplica replica = quarantinedReplicas.get(source);
     if (replica == null || replica.shard() != shard) {
       throw new IOException("this connection has not listed " + source);
     }
-    return Optional.of(replica.loadState(factory, shardCount));
+    return replica;
   }
 
   private ClusterDescriptor getDescriptor() {

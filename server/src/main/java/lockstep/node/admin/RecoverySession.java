@@ -114,6 +114,8 @@ final class RecoverySession {
       return backup.readChunk(read.shard());
     } else if (request instanceof RecoveryRequest.Force forced) {
       return force.forceShard(forced);
+    } else if (request instanceof RecoveryRequest.InspectCopy inspect) {
+      return force.inspectCopy(inspect.copy(), inspect.request());
     } else if (request instanceof RecoveryRequest.SkipAbsentVoters skip) {
       return force.skipAbsentVoters(skip.shards(), skip.epoch(), skip.unixSeconds());
     }

@@ -41,6 +41,7 @@ import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
 import lockstep.shard.routing.KeyTable;
 import lockstep.shard.topic.SegmentDrop;
+import lockstep.storage.LostRange;
 import lockstep.time.TimerQueue;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -344,10 +345,10 @@ public final class Leadership implements LeaderContext {
     execute(() -> shardLeader.requestMove(key, destination));
   }
 
-  /** See {@link ShardLeader#dropSegment}. {@code onDropped} does not wait for the commit. */
-  public void dropSegment(
-      long segmentId, boolean isDryRun, Consumer<@Nullable SegmentDrop> onDropped) {
-    execute(() -> onDropped.accept(shardLeader.dropSegment(segmentId, isDryRun)));
+  /** See {@link ShardLeader#dropBlocks}. {@code onDropped} does not wait for the commit. */
+  public void dropBlocks(
+      LostRange range, boolean isDryRun, Consumer<@Nullable SegmentDrop> onDropped) {
+    execute(() -> onDropped.accept(shardLeader.dropBlocks(range, isDryRun)));
   }
 
   /** As {@link #inspect}, but includes uncommitted changes. Any thread may use the result. */

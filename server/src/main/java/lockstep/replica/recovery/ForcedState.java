@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state from which a forced recovery continues a shard.
  *
- * @param files the segments of its topics, or null if it has none
+ * @param files the segments of its topics, or null if no copy of the shard survives
  * @param isOwnCopy whether those are the files of the node's replica, and not of a quarantine
  */
 public record ForcedState(StateMachine machine, @Nullable SegmentFiles files, boolean isOwnCopy) {
@@ -25,11 +25,14 @@ public record ForcedState(StateMachine machine, @Nullable SegmentFiles files, bo
         files != null && isOwnCopy
             ? files
             : services.segments().openShard(shard, () -> SegmentManifest.EMPTY);
-    if (files != null && !isOwnCopy) {
-      SegmentStreams.copySegments(files, ownFiles);
+    if (files == null) {
+      machine.markStateLost();
+    } else if (!isOwnCopy) {
+      ownFiles.linkSegments(files);
     }
     ownFiles.queueBlocks(machine.takeSealedBlocks());
-    SegmentStreams.dropDamagedSegments(shard, machine, ownFiles);
+    SegmentStreams.dropDamagedBlocks(
+        shard, machine, ownFiles, services.directory().getDescriptor().version());
     machine.startEpoch(epoch);
     StateMachine.Snapshot snapshot = machine.captureSnapshot();
     ownFiles.syncManifest(snapshot.getManifest());

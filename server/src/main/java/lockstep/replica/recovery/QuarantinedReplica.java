@@ -161,15 +161,16 @@ public record QuarantinedReplica(InactiveStorage storage, int shard, LogPrefix b
           base.index() + 1 + offset,
           ReplicaState.decodeEntry(storage.readRecord(positions[offset]), positions[offset]));
     }
-    SegmentFiles files =
-        storage
-            .getSegments()
-            .openShard(
-                shard,
-                () ->
-                    base.index() == 0
-                        ? SegmentManifest.EMPTY
-                        : SnapshotFormat.readManifest(storage.getSnapshots(), shard));
-    return new ForcedState(machine, files, /* isOwnCopy= */ false);
+    return new ForcedState(machine, openSegments(), /* isOwnCopy= */ false);
+  }
+
+  /** Returns the segments that the snapshot lists. The log has the later blocks. */
+  public SegmentFiles openSegments() {
+    return storage.openQuarantinedSegments(
+        shard,
+        () ->
+            base.index() == 0
+                ? SegmentManifest.EMPTY
+                : SnapshotFormat.readManifest(storage.getSnapshots(), shard));
   }
 }

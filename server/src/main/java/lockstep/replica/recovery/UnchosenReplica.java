@@ -25,7 +25,8 @@ public record UnchosenReplica(
         shard,
         replicaId,
         shard);
-    SegmentStreams.dropDamagedSegments(shard, machine, files);
+    SegmentStreams.dropDamagedBlocks(
+        shard, machine, files, services.directory().getDescriptor().version());
     services
         .unchosenFiles()
         .writeReplica(

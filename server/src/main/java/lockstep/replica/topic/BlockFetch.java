@@ -2,7 +2,6 @@ package lockstep.replica.topic;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import lockstep.replica.context.ReplicaContext;
@@ -98,11 +97,9 @@ final class BlockFetch {
   }
 
   private boolean writeBlocks(List<byte[]> received) throws IOException {
-    List<TopicBlock.Encoded> blocks = new ArrayList<>();
+    List<TopicBlock.Encoded> blocks;
     try {
-      for (byte[] bytes : received) {
-        blocks.add(TopicBlock.Encoded.verify(bytes));
-      }
+      blocks = TopicBlock.Encoded.verifyAll(received);
     } catch (DamagedStorageException damagedInTransit) {
       return false;
     }

@@ -134,9 +134,13 @@ final class SegmentRepair {
         () -> files.getLength(damaged.segmentId()),
         (Integer length) -> {
           List<Integer> nodeIds = listSourceNodes();
-          if (length == 0 || nodeIds.isEmpty()) {
+          if (length == 0) {
             // A segment that has been deleted since needs no repair.
-            finishRepair(damaged, length == 0);
+            finishRepair(damaged, /* isRepaired= */ true);
+            return;
+          } else if (nodeIds.isEmpty()) {
+            // An operator's command may have repaired or dropped the block.
+            checkRepair(damaged);
             return;
           }
           // The following blocks are probably damaged too, if the file is missing or truncated.

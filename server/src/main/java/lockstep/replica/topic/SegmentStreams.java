@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import lockstep.shard.StateMachine;
-import lockstep.storage.DamagedStorageException;
+import lockstep.storage.LostRange;
 import lockstep.storage.SegmentFiles;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.TopicBlock;
@@ -63,48 +63,20 @@ public final class SegmentStreams {
         snapshot.openStream(), new BlockInputStream(snapshot.getManifest(), reader));
   }
 
-  /** Appends the blocks of {@code source} to {@code target}, up to any damage in each segment. */
-  public static void copySegments(SegmentFiles source, SegmentFiles target) throws IOException {
-    for (SegmentManifest.Extent extent : source.listExtents()) {
-      visitIntactBlocks(extent, source, target::appendBlocks);
-    }
-  }
-
   /**
-   * Deletes the segments that {@code files} lack or have damaged from {@code machine}, which is the
-   * last copy of its history. The subscriptions that need them become lagged.
+   * Deletes the values whose blocks {@code files} lack or have damaged from {@code machine}, which
+   * is the last copy of its history. The subscriptions that need them become lagged.
    */
-  public static void dropDamagedSegments(int shard, StateMachine machine, SegmentFiles files)
-      throws IOException {
+  public static void dropDamagedBlocks(
+      int shard, StateMachine machine, SegmentFiles files, int clusterVersion) throws IOException {
+    files.writeQueuedBlocks();
     for (SegmentManifest.Extent extent : machine.captureSnapshot().getManifest().extents()) {
-      if (!visitIntactBlocks(extent, files, blocks -> {})) {
-        LOGGER.error(
-            "shard {}: dropping segment {} of a topic and the earlier ones of its partition, because it is damaged",
-            shard,
-            extent.segmentId());
-        machine.dropSegment(extent.segmentId());
+      for (LostRange range : files.createScanner().findDamage(extent)) {
+        LOGGER.error("shard {}: dropping the damaged blocks {} of a topic", shard, range);
+        machine.dropBlocks(range, clusterVersion);
+        files.queueBlocks(machine.takeSealedBlocks());
       }
     }
-  }
-
-  /** Returns whether all of {@code extent} is intact. */
-  private static boolean visitIntactBlocks(
-      SegmentManifest.Extent extent, SegmentFiles files, BlockFetch.Writer visitor)
-      throws IOException {
-    for (int position = 0; position < extent.byteCount(); ) {
-      List<TopicBlock.Encoded> blocks;
-      try {
-        blocks = readNextBlocks(extent, position, files::readBlocks);
-      } catch (DamagedStorageException damage) {
-        return false;
-      }
-      if (blocks.isEmpty()) {
-        return false;
-      }
-      visitor.writeBlocks(blocks);
-      position = blocks.get(blocks.size() - 1).getEndPosition();
-    }
-    return true;
   }
 
   private static List<TopicBlock.Encoded> readNextBlocks(

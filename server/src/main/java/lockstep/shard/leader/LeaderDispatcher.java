@@ -63,6 +63,7 @@ import lockstep.shard.ordering.RankClock;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.topic.SegmentDrop;
+import lockstep.storage.LostRange;
 import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -443,9 +444,10 @@ public final class LeaderDispatcher implements ShardLeader {
   }
 
   @Override
-  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
+  public @Nullable SegmentDrop dropBlocks(LostRange range, boolean isDryRun) {
     startTerm();
-    SegmentDrop drop = topics.dropSegment(segmentId, isDryRun);
+    raiseVersion(term.context.getClusterVersion());
+    SegmentDrop drop = topics.dropBlocks(range, isDryRun);
     term.finishInput();
     return drop;
   }

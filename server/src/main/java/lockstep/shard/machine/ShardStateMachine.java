@@ -2,8 +2,10 @@ package lockstep.shard.machine;
 
 import java.io.InputStream;
 import java.util.List;
+import java.util.stream.Stream;
 import lockstep.evaluation.Evaluator;
 import lockstep.protocol.BundleId;
+import lockstep.shard.CopySummary;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.ShardOptions;
@@ -16,6 +18,8 @@ import lockstep.shard.snapshot.SnapshotWriter;
 import lockstep.shard.state.Command;
 import lockstep.shard.state.ShardState;
 import lockstep.shard.state.StateRecovery;
+import lockstep.shard.topic.StoredPartition;
+import lockstep.storage.LostRange;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.TopicBlock;
 import lockstep.wire.WireReader;
@@ -83,8 +87,25 @@ final class ShardStateMachine implements StateMachine {
   }
 
   @Override
-  public void dropSegment(long segmentId) {
-    state.topics.dropSegment(segmentId);
+  public void dropBlocks(LostRange range, int clusterVersion) {
+    StateRecovery.dropBlocks(state, range, clusterVersion);
+  }
+
+  @Override
+  public void markStateLost() {
+    state.movedKeys.markStateLost();
+  }
+
+  @Override
+  public CopySummary createSummary() {
+    return new CopySummary(
+        StoredPartition.listPartitions(state.topics),
+        state.movedKeys.getKeys().stream()
+            .map(key -> new CopySummary.MovedKey(key, state.movedKeys.findPool(key)))
+            .toList(),
+        Stream.concat(
+                state.adoptedKeys.getKeys().stream(), state.adoptedKeys.returns.getKeys().stream())
+            .toList());
   }
 
   @Override

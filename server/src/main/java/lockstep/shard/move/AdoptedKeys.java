@@ -131,6 +131,12 @@ public final class AdoptedKeys implements ObjectTable.WriteObserver {
         .toList();
   }
 
+  /** Returns whether the key {@code name} is owned, and its home's copy lacks writes. */
+  public boolean hasStaleCopy(ObjectName name) {
+    AdoptedKey key = findKey(name);
+    return key != null && !key.isSuspended && key.lag != Lag.NONE;
+  }
+
   private boolean canMirror(AdoptedKey key) {
     Link link = links.getLink(key.home);
     return link.getOutboxSize() < MAX_MIRRORING_COMMANDS

@@ -46,6 +46,9 @@ public final class MovedKeys {
   /** That of a copy from which no mirrored write continues. */
   private static final long UNKNOWN_VERSION = -1;
 
+  /** The last move id of a home that has lost its whole state, until every pool has reported. */
+  private static final long LOST_MOVE_ID = -1;
+
   private enum Status {
     CONFIRMED,
     /** The link has restarted, and the pool has not reported the move since. */
@@ -142,6 +145,16 @@ public final class MovedKeys {
 
   public boolean isSuspended() {
     return isSuspended;
+  }
+
+  /** Records that this empty home replaces one of which no copy survives. */
+  public void markStateLost() {
+    lastMoveId = LOST_MOVE_ID;
+  }
+
+  /** Returns whether any write may have followed a return that a pool repeats. */
+  public boolean hasLostState() {
+    return lastMoveId == LOST_MOVE_ID;
   }
 
   public boolean isAwaiting(int pool) {

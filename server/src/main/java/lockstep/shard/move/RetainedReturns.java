@@ -2,9 +2,11 @@ package lockstep.shard.move;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.link.LinkCommand;
@@ -37,6 +39,10 @@ public final class RetainedReturns {
 
   public long estimateHeapBytes() {
     return heapBytes;
+  }
+
+  public Set<ObjectName> getKeys() {
+    return Collections.unmodifiableSet(entries.keySet());
   }
 
   public boolean hasReturn(ObjectName key) {

@@ -20,7 +20,8 @@
  * <p>Reads, scans and new watches at the home wait for a {@code Refresh}, which the pool answers
  * with a {@code Copy} after its present grants. A pool's scans omit adopted keys. The pool sends
  * each write of a watched key as a {@code Mirror}. While its outbox is half full it sends none, and
- * the watches later skip to the current value.
+ * the watches later skip to the current value. It also sends a {@code Copy} of each changed key
+ * about every 2 s.
  *
  * <p>A TTL that is set at a pool runs there, and a return can lengthen it by a second. The copy has
  * the TTL too, and starts it if a forced pool loses the key.
@@ -35,6 +36,7 @@
  * which the home applies once, by move id and version. The pool suspends that home's keys, and
  * reports them. The home confirms each key whose move is its latest, or later than any that it
  * remembers. For the other keys its copy becomes the object. A home that was itself forced may have
- * forgotten any move, so it serves no object until every pool has reported.
+ * forgotten any move, so it serves no object until every pool has reported. A home that restarts
+ * empty takes no object from a return.
  */
 package lockstep.shard.move;

@@ -6,6 +6,8 @@ import lockstep.shard.link.Footprint;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.session.Session;
 import lockstep.shard.transaction.Claim;
+import lockstep.storage.LostRange;
+import lockstep.wire.FormatVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,16 @@ public final class StateRecovery {
   public static void startEpoch(ShardState state, int epoch) {
     closeSessions(state);
     restartLinks(state, epoch);
+  }
+
+  /** Implements {@link lockstep.shard.StateMachine#dropBlocks}. */
+  public static void dropBlocks(ShardState state, LostRange range, int clusterVersion) {
+    if (clusterVersion >= FormatVersion.VERSION_5) {
+      state.version = Math.max(state.version, FormatVersion.VERSION_5);
+      state.topics.dropBlocks(range);
+    } else {
+      state.topics.dropSegment(range.segmentId());
+    }
   }
 
   /** Moves the links of {@code state}, and the ids that others can hold, to {@code epoch}. */

@@ -12,6 +12,7 @@ import lockstep.protocol.TopicRequest;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.FeedChannels;
+import lockstep.storage.LostRange;
 import lockstep.storage.TopicBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +196,12 @@ public final class Feed {
     long millis = nextMillis;
     int nextPosition = position;
     for (TopicBlock block : blocks) {
+      if (block.isFiller() && block.firstOffset() > offset) {
+        // The values of a refill are consecutive.
+        return values.isEmpty()
+            ? createSkip(block)
+            : new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
+      }
       Invariants.checkOrder("the first offset of a block", block.firstOffset(), "the next", offset);
       for (long index = offset - block.firstOffset(); index < block.values().size(); index++) {
         millis = block.timesMillis()[(int) index];
@@ -214,6 +221,17 @@ public final class Feed {
     return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
   }
 
+  /** Returns the command that passes the dropped values of {@code filler}. */
+  private TopicCommand.FeedFromFile createSkip(TopicBlock filler) {
+    long millis = nextMillis;
+    if (isSeeking()) {
+      boolean endsSegment = log.findSegment(nextOffset).endOffset() == filler.firstOffset();
+      millis = endsSegment ? seekMillis : seekMillis - 1;
+    }
+    return new TopicCommand.FeedFromFile(
+        name, List.of(), filler.firstOffset(), filler.position(), millis);
+  }
+
   private static boolean acceptsValue(long roomBytes, byte[] value, boolean mayExceedRoom) {
     return roomBytes >= (mayExceedRoom ? 1 : VALUE_OVERHEAD_BYTES + value.length);
   }
@@ -221,7 +239,11 @@ public final class Feed {
   void feedFromFile(TopicCommand.FeedFromFile refill) {
     Channel channel = requireNonNull(window, "window");
     boolean endsSegment = log.findSegment(nextOffset).endOffset() == refill.endOffset();
-    nextOffset = refill.endOffset() - refill.values().size();
+    long firstOffset = refill.endOffset() - refill.values().size();
+    if (firstOffset > nextOffset) {
+      addRewindBarrier(channel);
+    }
+    nextOffset = firstOffset;
     for (byte[] value : refill.values()) {
       feedValue(channel, value);
     }
@@ -267,7 +289,29 @@ public final class Feed {
   /** Returns whether the window has values after its last delivery, and the log still has all. */
   public boolean canRewind() {
     long count = window == null ? 0 : FeedChannels.countUndeliveredValues(window);
-    return count > 0 && nextOffset - count >= log.getStartOffset();
+    return count > 0
+        && nextOffset - count >= log.getStartOffset()
+        && !hasRewindBarrier(requireNonNull(window));
+  }
+
+  /**
+   * A rewind counts values, so it must not pass dropped ones. Two marks with one id are a barrier,
+   * which holds until the values before it are acknowledged.
+   */
+  private void addRewindBarrier(Channel channel) {
+    if (channel.countAllValues() > 0) {
+      addMark();
+      addMark();
+    }
+  }
+
+  private boolean hasRewindBarrier(Channel channel) {
+    for (int index = findMarkIndex(channel) + 2; index < marks.size(); index++) {
+      if (marks.get(index).firstId() == marks.get(index - 1).firstId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void rewindWindow(long millis) {
@@ -316,6 +360,25 @@ public final class Feed {
     if (window != null && nextOffset < log.getStartOffset()) {
       droppedCount = window.countAllValues();
       deleteWindow();
+    }
+  }
+
+  /**
+   * Follows the drop of {@code range}. A feed that needed one of its values ends until its next
+   * seek, and retains all others meanwhile.
+   */
+  void handleDrop(LostRange range) {
+    long missedCount = range.endOffset() - Math.max(nextOffset, range.firstOffset());
+    if (window == null) {
+      droppedCount += Math.max(0, missedCount);
+    } else if (missedCount > 0) {
+      long trimmedCount = log.getStartOffset() - findAcknowledgedOffset();
+      droppedCount = missedCount + Math.max(0, Math.min(window.countAllValues(), trimmedCount));
+      nextOffset = log.getStartOffset();
+      deleteWindow();
+    } else {
+      addRewindBarrier(window);
+      position = 0;
     }
   }
 

@@ -54,6 +54,7 @@ public final class FeedCursor {
 
   public void visitBlocks(List<TopicBlock> blocks) {
     for (TopicBlock block : blocks) {
+      offset = block.isFiller() ? Math.max(offset, block.firstOffset()) : offset;
       while (offset < block.firstOffset() + block.values().size()) {
         int index = (int) (offset - block.firstOffset());
         visitValue(block.values().get(index), block.timesMillis()[index]);

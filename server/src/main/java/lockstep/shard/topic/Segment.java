@@ -1,5 +1,7 @@
 package lockstep.shard.topic;
 
+import lockstep.storage.LostRange;
+
 /**
  * One file of a partition. An <i>offset</i> counts the values that the partition has ever got, and
  * a <i>byte offset</i> their size.
@@ -15,4 +17,15 @@ public record Segment(
     long firstByteOffset,
     int fileBytes,
     long firstMillis,
-    long lastMillis) {}
+    long lastMillis) {
+  /** Returns {@code range} with this segment's bounds for those that no intact block shows. */
+  public LostRange boundRange(LostRange range) {
+    boolean hasEnd = range.endOffset() <= endOffset && range.endPosition() <= fileBytes;
+    return new LostRange(
+        id,
+        range.position(),
+        hasEnd ? range.endPosition() : fileBytes,
+        Math.max(range.firstOffset(), firstOffset),
+        hasEnd ? range.endOffset() : endOffset);
+  }
+}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TopicSettings;
+import lockstep.storage.LostRange;
 import lockstep.wire.Tag;
 
 /** One deterministic change to a {@link TopicTable}. Its leader has checked that it applies. */
@@ -181,6 +182,15 @@ public sealed interface TopicCommand {
       }
       table.catalog.generations.put(name, generation);
       table.catalog.reservedPartitions.remove(name);
+    }
+  }
+
+  /** Deletes the values of lost blocks: see {@link BlockDrop}. It needs version 5. */
+  @Tag(30)
+  record DropBlocks(LostRange range) implements TopicCommand {
+    @Override
+    public void applyTo(TopicTable table) {
+      table.dropBlocks(range);
     }
   }
 }

@@ -20,6 +20,7 @@ import lockstep.shard.channel.PutTargets;
 import lockstep.shard.session.SessionTable;
 import lockstep.shard.snapshot.SnapshotReader;
 import lockstep.shard.snapshot.SnapshotWriter;
+import lockstep.storage.LostRange;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.TopicBlock;
 import lockstep.wire.Codec;
@@ -221,6 +222,14 @@ public final class TopicTable implements PutTargets {
     SegmentDrop drop = planDrop(segmentId);
     if (drop != null) {
       drop.createCommand().applyTo(this);
+    }
+  }
+
+  /** Applies the {@link BlockDrop} of {@code range}, if its segment is retained. */
+  public void dropBlocks(LostRange range) {
+    BlockDrop drop = BlockDrop.plan(this, range);
+    if (drop != null) {
+      sealedBlocks.addAll(drop.dropValues());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.TimeToLive;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardOptions;
 import lockstep.shard.leader.link.LinkTransport;
@@ -11,6 +12,7 @@ import lockstep.shard.leader.ordering.Barriers;
 import lockstep.shard.leader.ordering.GrantedKeys;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.EncodedCommand;
+import lockstep.shard.link.KeyImage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
@@ -50,6 +52,7 @@ public final class KeyMover {
   private final Barriers barriers;
   private final CopyRefresher refresher;
   private final ReturnReleaser releaser;
+  private final CopyUpdater updater;
   private final Set<ObjectName> queuedKeys = new HashSet<>();
   private Listener listener = (key, position) -> {};
 
@@ -73,6 +76,7 @@ public final class KeyMover {
     this.refresher = refresher;
     releaser =
         new ReturnReleaser(term, adoptedKeys.returns, transport, options.retainedReturnBytes());
+    updater = new CopyUpdater(term, objectTable, adoptedKeys, this::canReceive);
   }
 
   public void setListener(Listener listener) {
@@ -129,7 +133,11 @@ public final class KeyMover {
   private boolean canMove(ObjectName key, int receiver) {
     return term.ownsKey(key)
         && (term.isLocal(key) ? canMoveOut(key, receiver) : canMoveBack(key, receiver))
-        && term.context.isShardReachable(receiver)
+        && canReceive(receiver);
+  }
+
+  private boolean canReceive(int receiver) {
+    return term.context.isShardReachable(receiver)
         && !transport.isCongested(receiver)
         && !term.context.getResourcePressures().containsKey(receiver);
   }
@@ -153,7 +161,7 @@ public final class KeyMover {
     }
     List<ObjectName> unconfirmedKeys =
         command instanceof LinkCommand.ReportKeys ? movedKeys.listUnconfirmedKeys() : List.of();
-    term.appendCommand(new Command.Receive(source, EncodedCommand.encode(command)));
+    term.appendCommand(new Command.Receive(source, EncodedCommand.encode(omitLostObject(command))));
     if (command instanceof LinkCommand.Adopt adopt) {
       listener.onOwnerChanged(adopt.key(), adopt.position());
     } else if (command instanceof LinkCommand.Refresh refresh) {
@@ -169,6 +177,21 @@ public final class KeyMover {
       logRevertedKeys(unconfirmedKeys);
       refresher.repeatRefreshes();
     }
+  }
+
+  /**
+   * A home that has lost its state keeps only the keys that a pool still owns. The object of a
+   * return may have changed or been deleted since, so the return only ends its move.
+   */
+  private LinkCommand omitLostObject(LinkCommand.Move command) {
+    return command instanceof LinkCommand.Return returned && movedKeys.hasLostState()
+        ? new LinkCommand.Return(
+            returned.key(),
+            returned.moveId(),
+            returned.position(),
+            new KeyImage(null, null, KeyImage.Lag.DELETION),
+            TimeToLive.UNLIMITED)
+        : command;
   }
 
   private void logRevertedKeys(List<ObjectName> unconfirmedKeys) {
@@ -231,6 +254,7 @@ public final class KeyMover {
     }
 
     releaser.handleTick();
+    updater.handleTick();
     for (ObjectName key : adoptedKeys.listLaggingKeys()) {
       if (!transport.isCongested(term.shardMap.getOwner(key))) {
         term.appendCommand(new Command.SendCopy(key, AdoptedKeys.NO_NONCE));

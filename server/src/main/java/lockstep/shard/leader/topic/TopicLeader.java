@@ -12,11 +12,14 @@ import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.state.Command;
+import lockstep.shard.topic.BlockDrop;
 import lockstep.shard.topic.Feed;
 import lockstep.shard.topic.SegmentDrop;
 import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.shard.topic.TopicTable;
+import lockstep.storage.LostRange;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the operations of clients on topics, and stamps new values. */
@@ -34,6 +37,7 @@ public final class TopicLeader {
   public final TopicRequests requests;
 
   private final Term term;
+  private final IntSupplier version;
   private final TopicTable table;
   private final ChannelTable channelTable;
   private final Feeder feeder;
@@ -49,6 +53,7 @@ public final class TopicLeader {
       TopicLayout layout,
       ClaimBarrier barrier) {
     this.term = term;
+    this.version = version;
     this.table = table;
     this.channelTable = channelTable;
     feeder = new Feeder(term, table);
@@ -163,11 +168,15 @@ public final class TopicLeader {
     }
   }
 
-  /** Implements {@link lockstep.shard.ShardLeader#dropSegment}. */
-  public @Nullable SegmentDrop dropSegment(long segmentId, boolean isDryRun) {
-    SegmentDrop drop = table.planDrop(segmentId);
+  /** Implements {@link lockstep.shard.ShardLeader#dropBlocks}. */
+  public @Nullable SegmentDrop dropBlocks(LostRange range, boolean isDryRun) {
+    boolean hasFillers = version.getAsInt() >= FormatVersion.VERSION_5;
+    SegmentDrop drop =
+        hasFillers ? BlockDrop.describeDrop(table, range) : table.planDrop(range.segmentId());
     if (drop != null && !isDryRun) {
-      term.appendCommand(new Command.ChangeTopic(drop.createCommand()));
+      term.appendCommand(
+          new Command.ChangeTopic(
+              hasFillers ? new TopicCommand.DropBlocks(range) : drop.createCommand()));
     }
     return drop;
   }
