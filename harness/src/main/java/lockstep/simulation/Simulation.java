@@ -13,6 +13,7 @@ import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.fault.FaultInjector;
 import lockstep.simulation.workload.CapturedBackup;
+import lockstep.simulation.workload.EvictionScenario;
 import lockstep.simulation.workload.RestoreCheck;
 import lockstep.simulation.workload.SimulatedWorkload;
 import lockstep.wire.FormatVersion;
@@ -28,6 +29,9 @@ public final class Simulation {
 
   /** The probability that a restored cluster runs a whole workload under faults too. */
   private static final double RESTORED_WORKLOAD_PROBABILITY = 0.3;
+
+  /** The probability that a further cluster runs an {@link EvictionScenario}. */
+  private static final double EVICTION_PROBABILITY = 0.1;
 
   /**
    * What a passing seed did.
@@ -82,6 +86,12 @@ public final class Simulation {
       if (next.drawBoolean(RESTORED_WORKLOAD_PROBABILITY)) {
         restored.runWorkloads();
       }
+      scheduler.addToFingerprint(next.getFingerprint());
+    }
+    if (scheduler.drawBoolean(EVICTION_PROBABILITY)) {
+      Scheduler next = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
+      Simulation evicting = new Simulation(next, ClusterProfile.drawProfile(next), 0);
+      EvictionScenario.runScenario(next, evicting.network, evicting.cluster);
       scheduler.addToFingerprint(next.getFingerprint());
     }
     return new Summary(

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import lockstep.time.Timeouts;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,18 @@ public final class EvictionTable {
   private record Entry(List<EvictionOffer> offers, long recordedNanos) {}
 
   private final long maxAgeNanos;
+  private final IntToLongFunction getTerm;
   private final Map<Integer, Entry> ownEntriesByShard = new ConcurrentSkipListMap<>();
   private final Map<Integer, Entry> peerEntriesByNode = new ConcurrentSkipListMap<>();
   private volatile List<DiskLimit> diskLimits = List.of();
 
   public EvictionTable(Timeouts timeouts) {
+    this(timeouts, shard -> 0);
+  }
+
+  /** {@code getTerm} returns the latest known term of a shard, which outdates earlier offers. */
+  public EvictionTable(Timeouts timeouts, IntToLongFunction getTerm) {
+    this.getTerm = getTerm;
     maxAgeNanos = MAX_AGE_TIMEOUT_COUNT * timeouts.getFailureNanos();
   }
 
@@ -83,6 +91,7 @@ public final class EvictionTable {
   private Stream<EvictionOffer> streamOffers(Map<Integer, Entry> entries, long nowNanos) {
     return entries.values().stream()
         .filter(entry -> nowNanos - entry.recordedNanos() <= maxAgeNanos)
-        .flatMap(entry -> entry.offers().stream());
+        .flatMap(entry -> entry.offers().stream())
+        .filter(offer -> offer.term() >= getTerm.applyAsLong(offer.shard()));
   }
 }

@@ -2,17 +2,20 @@ package lockstep.simulation.cluster;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import lockstep.checker.EvictionChecker.TimedLog;
 import lockstep.checker.ShardLog;
 import lockstep.checker.StreamBuffer;
 import lockstep.checker.ViolationException;
 import lockstep.shard.state.Command;
 import lockstep.simulation.environment.Checksums;
+import lockstep.simulation.environment.Scheduler;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +26,13 @@ final class ReplicaComparator {
   private record Report(long hash, String source) {}
 
   /** A log entry or, if {@code entry} is null, {@code step}. */
-  private record Change(long previousHash, byte @Nullable [] entry, ShardLog.@Nullable Step step) {}
+  private record Change(
+      long previousHash, byte @Nullable [] entry, ShardLog.@Nullable Step step, long time) {}
 
   final LeaderActivity leaderActivity = new LeaderActivity();
   final StreamBuffer snapshotBuffer = new StreamBuffer();
   final RandomMoves randomMoves;
+  private final Scheduler scheduler;
   private final Long2ObjectMap<Change> changesByLogHash = new Long2ObjectOpenHashMap<>();
   private final Map<Long, byte[]> seedsByLogHash = new HashMap<>();
   private final Map<Integer, Long> lastIndexesByShard = new HashMap<>();
@@ -35,18 +40,21 @@ final class ReplicaComparator {
   private final Map<ShardIndex, Report> committedLogHashes = new HashMap<>();
   private final Long2ObjectMap<Report> stateHashesByLogHash = new Long2ObjectOpenHashMap<>();
 
-  ReplicaComparator(RandomMoves randomMoves) {
+  ReplicaComparator(Scheduler scheduler, RandomMoves randomMoves) {
+    this.scheduler = scheduler;
     this.randomMoves = randomMoves;
   }
 
   void recordEntry(int shard, LogPosition previous, byte[] entry, LogPosition next) {
-    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), entry, null));
+    changesByLogHash.putIfAbsent(
+        next.hash(), new Change(previous.hash(), entry, null, scheduler.getTime()));
     lastIndexesByShard.merge(shard, next.index(), Math::max);
   }
 
   /** Records a change of the state outside the log. */
   void recordStep(LogPosition previous, ShardLog.Step step, LogPosition next) {
-    changesByLogHash.putIfAbsent(next.hash(), new Change(previous.hash(), null, step));
+    changesByLogHash.putIfAbsent(
+        next.hash(), new Change(previous.hash(), null, step, scheduler.getTime()));
   }
 
   /** Returns the position of {@code snapshot}, which a restore has made a shard's first state. */
@@ -57,7 +65,7 @@ final class ReplicaComparator {
   }
 
   /** Returns the log that has {@code logHash}. */
-  ShardLog findLog(int shard, int shardCount, long logHash) {
+  TimedLog findLog(int shard, int shardCount, long logHash) {
     ArrayDeque<Change> changes = new ArrayDeque<>();
     long hash = logHash;
     for (Change change;
@@ -66,17 +74,21 @@ final class ReplicaComparator {
       changes.addFirst(change);
     }
     List<ShardLog.Step> steps = new ArrayList<>();
+    LongArrayList stepTimes = new LongArrayList();
     for (Change change : changes) {
       byte[] entry = change.entry();
       if (entry == null) {
         steps.add(Objects.requireNonNull(change.step()));
+        stepTimes.add(change.time());
         continue;
       }
       for (WireReader reader = new WireReader(entry); reader.hasRemaining(); ) {
         steps.add(new ShardLog.LoggedCommand(Command.CODEC.read(reader)));
+        stepTimes.add(change.time());
       }
     }
-    return new ShardLog(shard, shardCount, seedsByLogHash.get(hash), steps);
+    return new TimedLog(
+        new ShardLog(shard, shardCount, seedsByLogHash.get(hash), steps), stepTimes);
   }
 
   /** From now on, an entry of {@code shard} that exists already may be applied uncommitted. */

@@ -15,6 +15,7 @@ import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminRequest;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
+import lockstep.checker.EvictionChecker.TimedLog;
 import lockstep.checker.OwnershipChecker;
 import lockstep.checker.SequencingChecker;
 import lockstep.checker.ShardLog;
@@ -82,7 +83,7 @@ public final class SimulatedCluster {
       long heapBytes) {
     this.scheduler = scheduler;
     this.profile = profile;
-    comparator = new ReplicaComparator(new RandomMoves(scheduler, profile.shardCount()));
+    comparator = new ReplicaComparator(scheduler, new RandomMoves(scheduler, profile.shardCount()));
     this.progressTimeout = progressTimeout;
     admin = new AdminClient(scheduler, network);
     this.network = network;
@@ -130,6 +131,16 @@ public final class SimulatedCluster {
   public void installRelease(int version) {
     releaseVersion = version;
     servers.forEach(server -> server.setNewestVersion(version));
+  }
+
+  /** Restarts all servers with the release of {@code version}, and does not finalize it. */
+  public void restartWithRelease(int version) {
+    installRelease(version);
+    for (SimulatedServer server : servers) {
+      server.startOutage(/* isPowerLoss= */ false);
+      server.endOutage();
+    }
+    waitForStatus("the restarted cluster is healthy", StatusRound::isHealthy);
   }
 
   /** Leaves {@code server} out of all later requests and checks. */
@@ -394,6 +405,18 @@ public final class SimulatedCluster {
                         == 1);
   }
 
+  /** Returns the logs of the replicas in {@code status}, which are idle and current. */
+  public List<TimedLog> findTimedLogs(StatusRound status) {
+    return IntStream.range(0, profile.shardCount())
+        .mapToObj(
+            shard ->
+                comparator.findLog(
+                    shard,
+                    profile.shardCount(),
+                    getStateMachines(status, shard).get(0).getPosition().hash()))
+        .toList();
+  }
+
   /** As {@link #checkShards}, and checks the order of transactions across the shards. */
   public SequencingChecker compareReplicas(StatusRound status) {
     return SequencingChecker.checkLogs(checkShards(status));
@@ -415,7 +438,7 @@ public final class SimulatedCluster {
             "log agreement", "the replicas of shard " + shard + " ended at " + positions);
       }
       long logHash = positions.get(0).hash();
-      logs.add(comparator.findLog(shard, profile.shardCount(), logHash));
+      logs.add(comparator.findLog(shard, profile.shardCount(), logHash).log());
       SnapshotReplayChecker.checkLog(logs.get(shard), logHash);
     }
     OwnershipChecker.checkLogs(logs);

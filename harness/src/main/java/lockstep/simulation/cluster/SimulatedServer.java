@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import lockstep.checker.ViolationException;
 import lockstep.environment.NodeEnvironment;
@@ -70,7 +71,7 @@ public final class SimulatedServer {
   private List<EventLoop> shardLoops = List.of();
   private @Nullable SimulatedLoop networkLoop;
   private StalledCalls stalledCalls = new StalledCalls();
-  private long freeDiskBytes = 1L << 40;
+  private LongSupplier freeDiskBytes = () -> 1L << 40;
   private long startTime;
   private long incarnation;
   private boolean isDamaged;
@@ -123,6 +124,19 @@ public final class SimulatedServer {
     setLimits(ResourceLimits.createDefaults(bytes));
   }
 
+  /** Sets {@code max-topic-size} for later starts. */
+  public void setMaxTopicBytes(long bytes) {
+    ResourceLimits limits = options.limits();
+    setLimits(
+        new ResourceLimits(
+            limits.diskReserveBytes(),
+            limits.heapBytes(),
+            limits.maxStateBytes(),
+            bytes,
+            limits.maxClientConnections(),
+            limits.maxConnectionsPerHost()));
+  }
+
   /** Sets the limits of the next process. */
   public void setLimits(ResourceLimits limits) {
     changeOptions(limits, options.versions());
@@ -156,7 +170,12 @@ public final class SimulatedServer {
   }
 
   public void setFreeDiskBytes(long bytes) {
-    freeDiskBytes = bytes;
+    freeDiskBytes = () -> bytes;
+  }
+
+  /** Makes the reported free space follow the files. No write fails because of it. */
+  public void setDiskCapacity(long bytes) {
+    freeDiskBytes = () -> bytes - disk.countFileBytes();
   }
 
   /** Returns the running process, or null. */
@@ -342,8 +361,8 @@ public final class SimulatedServer {
             network.attachProcess(host, started),
             disk.mount(started),
             machines.get(machineIndex).mount(started),
-            () -> freeDiskBytes,
-            () -> freeDiskBytes,
+            () -> freeDiskBytes.getAsLong(),
+            () -> freeDiskBytes.getAsLong(),
             memory,
             scheduler.getRandom().split(),
             customMachines != null

@@ -170,6 +170,10 @@ public final class SimulatedDisk {
     return new ArrayList<>(files.keySet());
   }
 
+  public long countFileBytes() {
+    return files.values().stream().mapToLong(Inode::getSize).sum();
+  }
+
   public Image captureImage() {
     Image image = new Image(logSyncCount);
     files.forEach((name, inode) -> image.files.put(name, inode.copy(inode.identity)));

@@ -24,6 +24,7 @@ public final class SimulatedProcess {
   private long clockAtLastChange;
   private long timeOfLastChange;
   private double clockRate = 1;
+  private long wallClockOffsetMillis;
 
   /** Creates a process whose threads start queued work within {@code maxWakeUpDelay}. */
   public SimulatedProcess(Scheduler scheduler, String name, long maxWakeUpDelay) {
@@ -143,7 +144,11 @@ public final class SimulatedProcess {
   }
 
   long readWallClock() {
-    return scheduler.getWallClockMillis();
+    return scheduler.getWallClockMillis() + wallClockOffsetMillis;
+  }
+
+  public void setWallClockOffset(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
   }
 
   long readClock() {

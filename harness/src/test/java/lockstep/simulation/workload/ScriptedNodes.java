@@ -319,6 +319,10 @@ final class ScriptedNodes {
     }
   }
 
+  TopicClient connectTopicClient() {
+    return new TopicClient(scheduler, network, cluster);
+  }
+
   Client connectClient() {
     return connectClient(network.addHost("client" + clientCount));
   }

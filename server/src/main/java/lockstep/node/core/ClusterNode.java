@@ -88,7 +88,7 @@ public final class ClusterNode {
             storage.getSegments(),
             storage.getUnchosenFiles(),
             admission,
-            new EvictionTable(options.timeouts()),
+            new EvictionTable(options.timeouts(), shard -> routes.getRoute(shard).term()),
             new ClusterClock(),
             new TransferBudget(environment.controlLoop().nanoTime()),
             TransferBudget.createForCatchUp(environment.controlLoop().nanoTime()),
