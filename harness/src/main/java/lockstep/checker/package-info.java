@@ -32,6 +32,8 @@
  *   <li>{@link OwnershipChecker} requires that a shard grants and writes only keys that it owns,
  *       and that each key ends with one owner, also in each backup. {@link ReturnChecker} follows a
  *       pool's writes to the next owner.
+ *   <li>{@link EvictionChecker} requires that only the oldest values over a disk budget go before
+ *       their retention.
  *   <li>{@link TopicChecker} requires that each subscription gets every value once, one at a time
  *       for each key and in the order of the commits, or reports a gap. That order also holds after
  *       a seek. In a restored backup it does not check the size of a gap.

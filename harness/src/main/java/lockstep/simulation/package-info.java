@@ -57,6 +57,8 @@
  *   <li>After a restore, each key continues from its version in the backup. The channels have
  *       exactly the values whose put is in the backup and whose acknowledgement is not. In 30% of
  *       the restores, a whole workload then runs under faults.
+ *   <li>In 10% of the seeds, a further cluster stays at its topic budget through stops, pauses and
+ *       wrong wall clocks. It evicts only its oldest values, and only the excess.
  * </ul>
  */
 package lockstep.simulation;

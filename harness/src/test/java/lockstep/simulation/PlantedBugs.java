@@ -490,6 +490,23 @@ final class PlantedBugs {
             "block.withSegmentId(location.segmentId()).bytes()",
             "bytes"),
         new PlantedBug(
+            "each check near the budget evicts a segment of every partition",
+            "shard.leader.topic.TopicTrimmer",
+            "limits.forEach(limit -> evictExcess(usage, limit.maxBytes(), limit.shards()::contains));",
+            "if (term.context.getTopicContext().findPressure(term.shard) != null) {"
+                + " usage.evictables().forEach(oldest ->"
+                + " offsetsByPartition.putIfAbsent(oldest.partition(), oldest.endOffset())); }"),
+        new PlantedBug(
+            "an eviction ignores the older values of other shards",
+            "shard.leader.topic.TopicTrimmer",
+            "if (olderBytes >= excessBytes) {",
+            "if (excessBytes <= 0) {"),
+        new PlantedBug(
+            "retention ends by the leader's own wall clock",
+            "peer.ClusterClock",
+            "reachedMillis[(reachedMillis.length - 1) / 2];",
+            "wallMillis;"),
+        new PlantedBug(
             "retention ignores the values in a window",
             "shard.topic.Feed",
             "return window == null || window.countAllValues() == 0",

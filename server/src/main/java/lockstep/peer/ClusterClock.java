@@ -1,5 +1,6 @@
 package lockstep.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -60,10 +61,17 @@ public final class ClusterClock {
     }
   }
 
-  /** The wall clock is the median while it is between {@code lower} and {@code upper}. */
-  private record Bounds(@Nullable Sample lower, @Nullable Sample upper, long expiryMillis) {}
+  /**
+   * The wall clock is the median unless it is below {@code lower} or above {@code upper}. Then
+   * {@code substitute} has the time.
+   */
+  private record Bounds(
+      @Nullable Sample lower,
+      @Nullable Sample upper,
+      @Nullable Sample substitute,
+      long expiryMillis) {}
 
-  private volatile Bounds bounds = new Bounds(null, null, 0);
+  private volatile Bounds bounds = new Bounds(null, null, null, 0);
   private @Nullable Sample anchor;
 
   /** Whether a peer has agreed with {@link #anchor}. */
@@ -74,12 +82,10 @@ public final class ClusterClock {
   /** Returns the time for new values, given this node's wall clock and monotonic clock. */
   public long getTimeMillis(long wallMillis, long nowNanos) {
     Bounds current = bounds;
-    if (current.lower != null && wallMillis < current.lower.getLowerBound(wallMillis, nowNanos)) {
-      return current.lower.estimateTime(nowNanos);
-    } else if (current.upper != null && wallMillis > current.upper.getUpperBound(nowNanos)) {
-      return current.upper.estimateTime(nowNanos);
-    }
-    return wallMillis;
+    boolean isContradicted =
+        (current.lower != null && wallMillis < current.lower.getLowerBound(wallMillis, nowNanos))
+            || (current.upper != null && wallMillis > current.upper.getUpperBound(nowNanos));
+    return isContradicted ? requireNonNull(current.substitute).estimateTime(nowNanos) : wallMillis;
   }
 
   /** Returns a time that most clocks have reached, by which retention ends. */
@@ -116,6 +122,7 @@ public final class ClusterClock {
         new Bounds(
             selectSample(samples, medianIndex - 1, getLowerBound),
             selectSample(samples, medianIndex, sample -> sample.getUpperBound(nowNanos)),
+            selectSample(samples, medianIndex - 1, sample -> sample.estimateTime(nowNanos)),
             expiryMillis);
     long timeMillis = getTimeMillis(wallMillis, nowNanos);
     if (peerSamples.size() >= 2) {

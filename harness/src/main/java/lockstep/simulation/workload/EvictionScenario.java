@@ -58,6 +58,7 @@ public final class EvictionScenario {
   }
 
   private void runRounds() {
+    long failureNanos = cluster.getProfile().shardOptions().timeouts().getFailureNanos();
     for (int count = 0; count < 3; count++) {
       addTopic();
     }
@@ -71,6 +72,8 @@ public final class EvictionScenario {
       putValues();
       endFault.run();
       cluster.waitForStatus("the fault has ended", StatusRound::isHealthy);
+      // Until the next ping, the peers still count a corrected clock as wrong.
+      scheduler.runFor(failureNanos);
     }
     long evictionBytes = TopicSpace.computeEvictionBytes(BUDGET_BYTES);
     cluster.waitForStatus(
@@ -92,8 +95,7 @@ public final class EvictionScenario {
     EvictionChecker.checkLogs(
         cluster.findTimedLogs(status),
         evictionBytes - UNCOMMITTED_BYTES,
-        MAX_OFFER_AGE_TIMEOUT_COUNT
-            * cluster.getProfile().shardOptions().timeouts().getFailureNanos());
+        MAX_OFFER_AGE_TIMEOUT_COUNT * failureNanos);
   }
 
   private void addTopic() {
