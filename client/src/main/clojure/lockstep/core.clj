@@ -74,8 +74,7 @@
     binding that only a stored comparator reads is requested in the same way.
   - The repeated call has the captured values, bindings and Var roots of the first. An asynchronous
     call is refused if a static field or a mutable object in a Var has changed since it returned.
-  - The asynchronous calls of one thread on one atom are repeated in their order. If a later one needed
-    no class and has already taken effect, the earlier one is refused."
+  - A client's asynchronous calls on one atom keep their order when one of them is repeated."
   (:refer-clojure :exclude [atom dosync ref])
   (:require [clojure.string :as string]
             [lockstep.core.arguments :refer [check-argument check-client-and-name convert-ttl]]

@@ -79,7 +79,6 @@ public final class LockstepClient implements ClusterStore, Closeable {
   private final Channels channels;
   private final Consumers consumers;
   private final WatchRegistry watches;
-  private final CallSequence.Table callSequences;
   private final FailFast failFast;
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -105,7 +104,6 @@ public final class LockstepClient implements ClusterStore, Closeable {
         new Channels(
             runtime, this, Calls.ENCODER, consumers, shouldFailFast(/* isRedelivered= */ true));
     watches = new WatchRegistry(runtime);
-    callSequences = new CallSequence.Table(runtime.getPortExecutor());
   }
 
   private static NettyNetwork createNetwork(ClientOptions options) {
@@ -250,8 +248,8 @@ public final class LockstepClient implements ClusterStore, Closeable {
 
   /**
    * Waits up to two seconds for submitted operations, gives back unacknowledged deliveries, and
-   * ends the client's I/O thread. Waiting and later operations throw {@link ErrorType#UNAVAILABLE}.
-   * Idempotent.
+   * ends the client's I/O thread. Takes, writes that wait for room, and later operations throw
+   * {@link ErrorType#UNAVAILABLE}. Idempotent.
    */
   @Override
   public void close() {
@@ -386,7 +384,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     }
     boolean failsFast = shouldFailFast(isBlocking && HandlerContext.isHandlingHeldValue());
     ObjectCall call = new ObjectCall(this, procedure, target, arguments, isBlocking, failsFast);
-    callSequences.submitCall(target.getObjectName(), call, isBlocking);
+    call.send();
     return call.pending;
   }
 

@@ -2,13 +2,13 @@ package lockstep.client;
 
 import clojure.lang.Util;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import lockstep.client.runtime.ClientRuntime;
 import lockstep.client.runtime.PendingResult;
-import lockstep.client.session.ClientMemoryBudget;
+import lockstep.client.session.CallRepeater;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.function.CapturedCall;
-import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.handle.Procedure;
 import lockstep.handle.ReferenceHandle;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One write to an atom or a ref outside a transaction. It is encoded and sent again if a server
  * requests a class. One thread at a time uses it.
  */
-final class ObjectCall implements ResultHandler {
+final class ObjectCall implements ResultHandler, CallRepeater {
   final PendingResult<@Nullable Object> pending;
 
   private final LockstepClient client;
@@ -33,11 +33,9 @@ final class ObjectCall implements ResultHandler {
   private final boolean failsFast;
   private final Object bindingFrame;
   private CapturedCall captured;
-  private @Nullable CallSequence sequence;
-  private long sequenceIndex;
 
-  /** The bytes charged to the budget while it is held before its first submission, or 0. */
-  private long reservedBytes;
+  /** Why {@link #encodeCall} has failed. */
+  private @Nullable Throwable encodingError;
 
   /** What the runs of earlier submissions have recorded. */
   private @Nullable RecordedValues recordedValues;
@@ -71,11 +69,6 @@ final class ObjectCall implements ResultHandler {
     return call;
   }
 
-  void joinSequence(CallSequence joined, long index) {
-    sequence = joined;
-    sequenceIndex = index;
-  }
-
   void send() {
     // Further handles in the call are more likely to be stored than used.
     Operation operation =
@@ -84,53 +77,36 @@ final class ObjectCall implements ResultHandler {
                 List.of(target.getObjectName()),
                 List.of(),
                 List.of(),
-                sequence != null)
+                /* isOrdered= */ !isBlocking)
             .withRecordedValues(recordedValues);
     runtime.submitInterruptibly(operation, captured.bundle(), pending, this);
   }
 
-  private ClientMemoryBudget.Share getMemoryShare() {
-    return runtime.getCore().getBudget().requests.forHolder(target.getObjectName());
+  /** No call of its thread can follow a blocking one, which {@link #repeatInCaller} repeats. */
+  @Override
+  public @Nullable CallRepeater getRepeater() {
+    return isBlocking ? null : this;
   }
 
-  /** Charges this unsent call to the budget, or fails it and returns false. */
-  boolean tryReserveMemory() {
-    ClientMemoryBudget.Share share = getMemoryShare();
-    RequestFailure refusal = share.findRefusal();
-    if (refusal != null) {
-      completeWithFailure(refusal);
-      return false;
-    }
-    reservedBytes = (long) ClientMemoryBudget.OVERHEAD_BYTES + captured.call().payload().length;
-    share.addUsage(reservedBytes);
-    return true;
+  @Override
+  public boolean acceptClassRequest(Result result) {
+    return Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result);
   }
 
-  /** Sends this held call, or fails it if a later call of its sequence has taken effect. */
-  void resume(boolean isOvertaken) {
+  @Override
+  public CompletableFuture<@Nullable EncodedCall> encodeCall() {
+    return CompletableFuture.supplyAsync(this::addRequestedClasses, runtime.getPortExecutor());
+  }
+
+  private @Nullable EncodedCall addRequestedClasses() {
     try {
-      if (reservedBytes > 0) {
-        getMemoryShare().addUsage(-reservedBytes);
-        reservedBytes = 0;
-      } else if (isOvertaken) {
-        throw new LockstepException(
-            ErrorType.FUNCTION_REJECTED,
-            Calls.describe(target)
-                + " had no effect: the server needed the class of a stored value for it, and a"
-                + " later call of this thread has taken effect meanwhile; repeat it, which now"
-                + " includes the class");
-      }
       captured = Calls.addRequestedClasses(captured, target, bindingFrame, isBlocking);
       Calls.requireOneCluster(client, captured);
+      return new EncodedCall(captured.call(), captured.bundle());
     } catch (Throwable e) {
-      finishInSequence(/* mayHaveEffect= */ false);
-      pending.complete(
-          () -> {
-            throw Util.sneakyThrow(e);
-          });
-      return;
+      encodingError = e;
+      return null;
     }
-    send();
   }
 
   @Override
@@ -145,24 +121,17 @@ final class ObjectCall implements ResultHandler {
 
   @Override
   public void handleResult(Result result) {
-    if (sequence == null || !(result instanceof Result.Failed)) {
-      acceptResult(result);
-      return;
-    }
-    // A call that already includes the requested class must find that this one was refused.
-    sequence.runExclusively(() -> acceptResult(result));
-  }
-
-  private void acceptResult(Result result) {
-    boolean hasFailed = result instanceof Result.Failed;
-    if (!hasFailed || !Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)) {
-      finishInSequence(/* mayHaveEffect= */ !hasFailed);
+    Throwable error = encodingError;
+    if (error != null) {
+      pending.complete(
+          () -> {
+            throw Util.sneakyThrow(error);
+          });
+    } else if (isBlocking && acceptClassRequest(result)) {
+      pending.complete(this::repeatInCaller);
+    } else {
       pending.complete(
           () -> decodeResult(runtime.requireSuccess(result)), result.countPayloadBytes());
-    } else if (sequence != null) {
-      sequence.holdRefusedCall(sequenceIndex, this);
-    } else {
-      pending.complete(this::repeatInCaller);
     }
   }
 
@@ -177,16 +146,12 @@ final class ObjectCall implements ResultHandler {
 
   @Override
   public void handleFailure(RequestFailure failure) {
-    finishInSequence(/* mayHaveEffect= */ failure.resolution() != null);
     // A run that asks for a class is not repeated once its caller has stopped waiting.
     completeWithFailure(
         failure.mapResolution(
             resolution ->
                 resolution.thenApply(
-                    result ->
-                        Calls.ENCODER.acceptClassRequest(captured.requestedClasses(), result)
-                            ? new Result.NotApplied()
-                            : result)));
+                    result -> acceptClassRequest(result) ? new Result.NotApplied() : result)));
   }
 
   private void completeWithFailure(RequestFailure failure) {
@@ -194,12 +159,6 @@ final class ObjectCall implements ResultHandler {
         () -> {
           throw runtime.createException(failure, Calls.describe(target), this::decodeResult);
         });
-  }
-
-  private void finishInSequence(boolean mayHaveEffect) {
-    if (sequence != null) {
-      sequence.finishCall(sequenceIndex, mayHaveEffect);
-    }
   }
 
   private @Nullable Object decodeResult(Result result) {

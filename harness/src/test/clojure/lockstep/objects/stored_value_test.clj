@@ -48,11 +48,17 @@
     (let [bin (create-atom (assoc (->Bin 0) :history []))
           append (fn [bin index]
                    (-> bin (assoc :total (if (even? index) 0.5 1)) (update :history conj index)))
-          results (mapv #(ls/swap-async! bin append %) (range 200))
-          error-types (mapv (fn [result] (:type (ex-data (ex-cause (catch-exception @result))))) results)]
-      (is (every? #{:lockstep/function-rejected} (remove nil? error-types)))
-      (is (every? even? (filter error-types (range 200))))
-      (is (= (remove error-types (range 200)) (:history @bin))))))
+          results (mapv #(ls/swap-async! bin append %) (range 200))]
+      (is (= (range 200) (:history @bin)))
+      (is (= (range 200) (map (comp peek :history deref) results)))))
+  (testing "on many atoms"
+    (let [bins (vec (repeatedly 300 #(create-atom (assoc (->Bin 0) :history []))))
+          append (fn [bin index]
+                   (-> bin (assoc :total (if (zero? index) 0.25 1)) (update :history conj index)))]
+      (doseq [bin bins
+              index (range 3)]
+        (ls/swap-async! bin append index))
+      (is (= #{[0 1 2]} (set (map (comp :history deref) bins)))))))
 
 (deftest records-keep-their-interfaces
   (let [route (create-atom [(->Stop 2) (->Stop 1)])]

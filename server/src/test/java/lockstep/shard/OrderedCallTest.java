@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
+import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pipelined calls of one session on one atom, some of which read another shard. */
 class OrderedCallTest {
@@ -24,8 +28,11 @@ class OrderedCallTest {
   }
 
   private long appendInOrder(String suffix, boolean readsRemoteKey) {
-    ScriptedEvaluator.Body body =
-        run -> run.append(key, suffix) + (readsRemoteKey ? run.read(remoteKey) : "");
+    return sendInOrder(
+        run -> run.append(key, suffix) + (readsRemoteKey ? run.read(remoteKey) : ""));
+  }
+
+  private long sendInOrder(ScriptedEvaluator.Body body) {
     return client.send(
         new Operation.Transact(
             fixture.evaluator.createCall(null, body), List.of(key), List.of(), List.of(), true));
@@ -56,6 +63,41 @@ class OrderedCallTest {
     fixture.settle();
     assertThat(fixture.readValue(key)).isEqualTo("unordered c");
     fixture.failOver(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsBehindARequestForAClassAwaitTheDecisionOfTheirClient(boolean readsRemoteKey) {
+    long[] sequences = new long[3];
+    client.sendSuccessors(
+        () -> {
+          appendInOrder("a", false);
+          sequences[0] =
+              sendInOrder(run -> (readsRemoteKey ? run.read(remoteKey) : "") + run.requestClass());
+          sequences[1] = appendInOrder("c", false);
+          sequences[2] = appendInOrder("d", false);
+        });
+    fixture.settle();
+    assertThat(client.getFailure(sequences[0])).isEqualTo(FailureKind.FUNCTION_REJECTED);
+    assertThat(fixture.readValue(key)).isEqualTo("a");
+    client.abandon(sequences[1]);
+    client.abandon(sequences[2]);
+    client.reconnect();
+    List.of("b", "c", "d").forEach(suffix -> appendInOrder(suffix, false));
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEqualTo("abcd");
+  }
+
+  @Test
+  void heldCallsThatTheirClientDoesNotAbandonRunAfterOneDetach() {
+    fixture.reconnectsDetachedClients = true;
+    for (int index = 0; index < 100; index++) {
+      sendInOrder(run -> run.requestClass());
+    }
+    appendInOrder("last", false);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(fixture.readValue(key)).isEqualTo("last");
+    assertThat(client.findMessages(ServerMessage.Detached.class)).hasSize(1);
   }
 
   @Test

@@ -204,6 +204,12 @@ final class ScriptedEvaluator implements Evaluator {
       return "";
     }
 
+    String requestClass() {
+      throw new Abort(
+          new Evaluation.Failed(
+              new Result.Failed(FailureKind.FUNCTION_REJECTED, "missing class", new byte[1])));
+    }
+
     String fail(FailureKind kind) {
       throw new Abort(new Evaluation.Failed(new Result.Failed(kind, "scripted failure")));
     }

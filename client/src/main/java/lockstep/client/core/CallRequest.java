@@ -1,14 +1,19 @@
 package lockstep.client.core;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import lockstep.client.channel.queue.ChannelQueue;
 import lockstep.client.channel.queue.EarlierPuts;
+import lockstep.client.session.CallRepeater;
 import lockstep.client.session.ClientScheduler;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.BundleId;
+import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -38,14 +43,18 @@ final class CallRequest extends Request {
   private boolean isStarted;
   private int roomCheckCount;
 
-  /** Whether the request was abandoned only to learn whether it waits for room. */
-  private boolean isRoomCheckPending;
+  /** Whether the request was abandoned by {@link #withdraw}, and not by its caller. */
+  private boolean isWithdrawn;
+
+  private boolean hasReturned;
 
   /** Whether the transaction may not need the shard of any one of its keys. */
   private final boolean canUseAnyOrigin;
 
   private final Router router;
-  private final @Nullable Bundle bundle;
+  private final long threadId;
+  private final @Nullable CallRepeater repeater;
+  private @Nullable Bundle bundle;
 
   /** Null if the client had none. */
   private @Nullable EarlierPuts earlierPuts;
@@ -59,6 +68,7 @@ final class CallRequest extends Request {
   // Where an ordered call is counted, once it has started.
   private UnfinishedCalls.@Nullable Batch keyBatch;
   private UnfinishedCalls.@Nullable Batch movedKeyBatch;
+  private UnfinishedCalls.@Nullable Batch threadBatch;
 
   CallRequest(
       CommandQueue commands,
@@ -73,11 +83,17 @@ final class CallRequest extends Request {
         timeoutNanos,
         handler);
     this.router = router;
-    BundleId bundleId = transact.call().bundleId();
-    this.bundle = bundle == null || bundleId == null ? null : new Bundle(bundleId, bundle);
+    this.bundle = createBundle(transact.call(), bundle);
+    threadId = handler.getThreadId();
+    repeater = transact.isOrdered() ? handler.getRepeater() : null;
     failsFast = handler.failsFast();
     canUseAnyOrigin = transact.keys().size() != 1 || handler.areKeysPredicted();
     remainingRedirectCount = handler.areKeysPredicted() ? MAX_REDIRECT_COUNT : 0;
+  }
+
+  private static @Nullable Bundle createBundle(Call call, byte @Nullable [] content) {
+    BundleId bundleId = call.bundleId();
+    return content == null || bundleId == null ? null : new Bundle(bundleId, content);
   }
 
   Operation.Transact getTransact() {
@@ -125,7 +141,13 @@ final class CallRequest extends Request {
       ObjectName key = transact.keys().get(0);
       keyBatch = calls.addCall(key);
       movedKeyBatch = router.isKnownToHaveMoved(key) ? calls.addCallOnMovedKey() : null;
-      submitToShard();
+      threadBatch = threadId == 0 ? null : calls.addCallOfThread(threadId, router.getShard(key));
+      CallRepetition repetition = calls.findRepetition(key);
+      if (repetition == null) {
+        submitToShard();
+      } else {
+        repetition.addCall(this);
+      }
       return;
     }
     if (transact.areKeysPredicted() || !transact.putChannels().isEmpty()) {
@@ -137,12 +159,20 @@ final class CallRequest extends Request {
         this,
         transact.keys(),
         transact.areKeysPredicted(),
+        threadId,
         failsFast,
         () -> followPredictedPuts(0));
   }
 
   @Override
   protected void handleCompletion() {
+    CallRepetition repetition = findRepetition();
+    if (repetition != null) {
+      repetition.removeCall(this, hasReturned || isOutcomeUnknown());
+    }
+    if (threadBatch != null) {
+      router.unfinishedCalls.removeCall(threadBatch);
+    }
     if (keyBatch != null) {
       router.unfinishedCalls.removeCall(keyBatch);
     }
@@ -164,10 +194,55 @@ final class CallRequest extends Request {
     if (canPut && !transact.isOrdered() && isAwaitingAnswer() && !isAbandoned()) {
       roomCheckCount++;
       if (roomCheckCount == FIRST_ROOM_CHECK_COUNT || roomCheckCount == LAST_ROOM_CHECK_COUNT) {
-        isRoomCheckPending = true;
-        cancelOnLoop();
+        withdraw();
       }
     }
+  }
+
+  /** Abandons this sent request, in order to submit it again if that leaves it without effect. */
+  void withdraw() {
+    if (!isAbandoned()) {
+      isWithdrawn = true;
+      cancelOnLoop();
+    }
+  }
+
+  private @Nullable CallRepetition findRepetition() {
+    return keyBatch == null
+        ? null
+        : router.unfinishedCalls.findRepetition(getTransact().keys().get(0));
+  }
+
+  /** See {@link CallRepeater#encodeCall}. */
+  CompletableFuture<CallRepeater.@Nullable EncodedCall> encodeCall() {
+    return repeater == null
+        ? CompletableFuture.completedFuture(
+            new CallRepeater.EncodedCall(
+                getTransact().call(), bundle == null ? null : bundle.content()))
+        : repeater.encodeCall();
+  }
+
+  void setCall(CallRepeater.EncodedCall encoded) {
+    Operation.Transact old = getTransact();
+    bundle = createBundle(encoded.call(), encoded.bundle());
+    setOperation(
+        new Operation.Transact(encoded.call(), old.keys(), List.of(), List.of(), old.isOrdered())
+            .withRecordedValues(old.recordedValues()));
+  }
+
+  boolean isOrderedCallOn(ObjectName key) {
+    return keyBatch != null && getTransact().keys().get(0).equals(key);
+  }
+
+  /** Returns the keys of the unfinished ordered calls that the thread made before this call. */
+  private List<ObjectName> listKeysOfEarlierCalls() {
+    Set<ObjectName> keys = new LinkedHashSet<>();
+    for (CallRequest call = olderCall; threadId != 0 && call != null; call = call.olderCall) {
+      if (call.threadBatch != null && call.threadId == threadId) {
+        keys.add(call.getTransact().keys().get(0));
+      }
+    }
+    return List.copyOf(keys);
   }
 
   private void followChannelOperations(ShardSession session) {
@@ -254,13 +329,19 @@ final class CallRequest extends Request {
 
   @Override
   protected void handleResult(Result result) {
-    boolean wasChecked = isRoomCheckPending && isHandlerPending();
-    isRoomCheckPending = false;
-    if (wasChecked) {
+    boolean wasWithdrawn = isWithdrawn && isHandlerPending();
+    isWithdrawn = false;
+    if (wasWithdrawn) {
       clearAbandonment();
     }
-    if (wasChecked && result instanceof Result.NotApplied) {
-      submitToShard();
+    if (wasWithdrawn && result instanceof Result.NotApplied) {
+      submitAgain();
+    } else if (result instanceof Result.Failed
+        && repeater != null
+        && isHandlerPending()
+        && !isAbandoned()
+        && repeater.acceptClassRequest(result)) {
+      router.unfinishedCalls.getRepetition(this, getTransact().keys().get(0)).handleRefusal(this);
     } else if (result instanceof Result.RejectedAfterRun rejected) {
       setOperation(getTransact().withRecordedValues(rejected.values()));
       reportRecordedValues(rejected.values());
@@ -269,6 +350,7 @@ final class CallRequest extends Request {
       failAsUnresolvable("a forced recovery lost the result of the transaction");
     } else if (!(result instanceof Result.ChannelFull
         || result instanceof Result.ShardUnreachable)) {
+      hasReturned = result instanceof Result.Returned;
       complete(result);
     } else if (!isHandlerPending()) {
       complete(new Result.NotApplied());
@@ -276,6 +358,15 @@ final class CallRequest extends Request {
       handleUnreachableShard(unreachable.shard());
     } else {
       handleFullChannel(((Result.ChannelFull) result).channel());
+    }
+  }
+
+  private void submitAgain() {
+    CallRepetition repetition = findRepetition();
+    if (repetition == null) {
+      submitToShard();
+    } else {
+      repetition.handleReturn(this);
     }
   }
 
@@ -320,7 +411,14 @@ final class CallRequest extends Request {
       remainingRedirectCount -= hasAnswered ? 1 : 0;
       redirectTarget = hasAnswered ? shard : null;
       commands.scheduler.registerDeadline(getDeadline());
-      submitToShard();
+      // The lost shard may have a key that the transaction has discovered, and whose calls it
+      // passed.
+      router.unfinishedCalls.followCalls(
+          this,
+          listKeysOfEarlierCalls(),
+          /* canDiscoverKeys= */ false,
+          failsFast,
+          this::submitToShard);
     }
   }
 

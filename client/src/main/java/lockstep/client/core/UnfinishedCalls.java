@@ -1,8 +1,11 @@
 package lockstep.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a command on a key follow the client's earlier ordered calls on it, such as {@code
  * swap-async!}. Those go to the key's home, and any other path to a key that has moved is shorter.
- * See journal/reads-after-asynchronous-swaps.md.
+ * A transaction can discover any key, so it also follows all ordered calls of its own thread. See
+ * journal/reads-after-asynchronous-swaps.md.
  */
 final class UnfinishedCalls {
   /** Consecutive ordered calls that started within one tick, and the commands that follow them. */
   static final class Batch {
-    /** Null for the calls on all moved keys. */
+    /** Null for the calls on all moved keys, and for those of a thread. */
     private final @Nullable ObjectName key;
 
     private final ArrayDeque<Batch> queue;
@@ -63,6 +67,12 @@ final class UnfinishedCalls {
    */
   private final ArrayDeque<Batch> movedKeyBatches = new ArrayDeque<>();
 
+  /** By thread and home shard. Each tick removes the empty queues. */
+  private final Map<Long, Map<ShardClient, ArrayDeque<Batch>>> batchesByThread =
+      new LinkedHashMap<>();
+
+  private final Map<ObjectName, CallRepetition> repetitions = new HashMap<>();
+
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private long tick;
 
@@ -79,6 +89,37 @@ final class UnfinishedCalls {
   /** As {@link #addCall(ObjectName)}, in addition to it, if the key has moved. */
   Batch addCallOnMovedKey() {
     return addCall(null, movedKeyBatches);
+  }
+
+  /** As {@link #addCall(ObjectName)}, in addition to it, for a key whose home is {@code shard}. */
+  Batch addCallOfThread(long threadId, ShardClient shard) {
+    return addCall(
+        null,
+        batchesByThread
+            .computeIfAbsent(threadId, unused -> new LinkedHashMap<>(2))
+            .computeIfAbsent(shard, unused -> new ArrayDeque<>(1)));
+  }
+
+  @Nullable CallRepetition findRepetition(ObjectName key) {
+    return repetitions.isEmpty() ? null : repetitions.get(key);
+  }
+
+  /** Starts to repeat the calls on {@code key}, which include {@code call}, unless it has. */
+  CallRepetition getRepetition(CallRequest call, ObjectName key) {
+    return repetitions.computeIfAbsent(
+        key,
+        unused -> {
+          int count =
+              requireNonNull(batchesByKey.get(key)).stream()
+                  .mapToInt(batch -> batch.callCount)
+                  .sum();
+          return new CallRepetition(
+              router, scheduler, key, CallList.listOrderedCalls(call, key, count));
+        });
+  }
+
+  void removeRepetition(ObjectName key) {
+    repetitions.remove(key);
   }
 
   private Batch addCall(@Nullable ObjectName key, ArrayDeque<Batch> queue) {
@@ -104,7 +145,12 @@ final class UnfinishedCalls {
   }
 
   private void releaseWaiters(Batch batch) {
-    for (Waiter waiter : batch.waiters) {
+    if (batch.waiters.isEmpty()) {
+      return;
+    }
+    List<Waiter> released = List.copyOf(batch.waiters);
+    batch.waiters.clear();
+    for (Waiter waiter : released) {
       if (--waiter.batchCount == 0 && waiters.remove(waiter)) {
         waiter.action.run();
       }
@@ -126,6 +172,17 @@ final class UnfinishedCalls {
       boolean canDiscoverKeys,
       boolean failsFast,
       Runnable action) {
+    followCalls(command, keys, canDiscoverKeys, /* threadId= */ 0, failsFast, action);
+  }
+
+  /** A command that {@code canDiscoverKeys} also follows the calls of thread {@code threadId}. */
+  void followCalls(
+      ClientCommand command,
+      List<ObjectName> keys,
+      boolean canDiscoverKeys,
+      long threadId,
+      boolean failsFast,
+      Runnable action) {
     Waiter waiter = null;
     for (int index = 0; index < keys.size() && !batchesByKey.isEmpty(); index++) {
       ArrayDeque<Batch> queue = batchesByKey.get(keys.get(index));
@@ -139,11 +196,43 @@ final class UnfinishedCalls {
       waiter = waiter == null ? new Waiter(command, failsFast, action) : waiter;
       addWaiter(movedKeyBatches, waiter);
     }
+    if (canDiscoverKeys && !batchesByThread.isEmpty()) {
+      for (var entry : batchesByThread.getOrDefault(threadId, Map.of()).entrySet()) {
+        if (!entry.getValue().isEmpty() && !isStuck(entry.getKey(), entry.getValue())) {
+          waiter = waiter == null ? new Waiter(command, failsFast, action) : waiter;
+          addWaiter(entry.getValue(), waiter);
+        }
+      }
+    }
     if (waiter == null) {
       action.run();
     } else if (!tryFailFast(waiter)) {
       waiters.add(waiter);
     }
+  }
+
+  /**
+   * Returns whether a thread's calls on {@code home} need a lost shard. Its transactions pass them,
+   * because one that uses their key needs that shard too, and returns to the client.
+   */
+  private boolean isStuck(ShardClient home, ArrayDeque<Batch> queue) {
+    return home.hasOutage()
+        || (queue.element().startTick < tick - 1 && router.findShardWithOutage() != null);
+  }
+
+  private void releaseStuckThreads() {
+    List<Batch> stuckBatches = new ArrayList<>();
+    for (Map<ShardClient, ArrayDeque<Batch>> queues : batchesByThread.values()) {
+      queues.values().removeIf(ArrayDeque::isEmpty);
+      queues.forEach(
+          (home, queue) -> {
+            if (isStuck(home, queue)) {
+              stuckBatches.addAll(queue);
+            }
+          });
+    }
+    batchesByThread.values().removeIf(Map::isEmpty);
+    stuckBatches.forEach(this::releaseWaiters);
   }
 
   private static void addWaiter(ArrayDeque<Batch> queue, Waiter waiter) {
@@ -168,6 +257,7 @@ final class UnfinishedCalls {
             || movedKeyBatches.element().callCount == 0)) {
       releaseWaiters(movedKeyBatches.remove());
     }
+    releaseStuckThreads();
     waiters.removeIf(this::tryFailFast);
   }
 
@@ -181,8 +271,8 @@ final class UnfinishedCalls {
       command.fail(
           RequestFailure.createUnavailable(
               command.describeTimeout()
-                  + ": an earlier asynchronous call of this client on the same object is"
-                  + " unfinished"));
+                  + ": an earlier asynchronous call of this client, on an object that it may use,"
+                  + " is unfinished"));
     }
     return isExpired;
   }

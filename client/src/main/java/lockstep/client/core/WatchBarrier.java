@@ -1,12 +1,15 @@
 package lockstep.client.core;
 
+import java.util.List;
 import lockstep.client.session.CommandQueue;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 
-/** Waits until this client's watches of one object have the events of all earlier commits. */
+/**
+ * Waits until this client's watches of one object have the events of all earlier commits and calls.
+ */
 final class WatchBarrier extends RoutedCommand {
   final ObjectName name;
   private final CommandQueue commands;
@@ -24,7 +27,12 @@ final class WatchBarrier extends RoutedCommand {
 
   @Override
   void start(Router router) {
-    router.getShard(name).getSession().watches.addBarrier(this);
+    router.unfinishedCalls.followCalls(
+        this,
+        List.of(name),
+        /* canDiscoverKeys= */ false,
+        /* failsFast= */ false,
+        () -> router.getShard(name).getSession().watches.addBarrier(this));
   }
 
   void complete() {

@@ -1,6 +1,7 @@
 package lockstep.client.runtime;
 
 import java.util.concurrent.CompletableFuture;
+import lockstep.client.session.CallRepeater;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Lets a caller stop waiting for a request, whose outcome can then be resolved. Thread-safe. */
 final class InterruptibleRequest implements ResultHandler {
   private final ResultHandler handler;
+  private final long threadId = Thread.currentThread().getId();
   private boolean isFinished;
 
   /** Present once the caller was interrupted. */
@@ -43,6 +45,16 @@ final class InterruptibleRequest implements ResultHandler {
   @Override
   public boolean areKeysPredicted() {
     return handler.areKeysPredicted();
+  }
+
+  @Override
+  public long getThreadId() {
+    return threadId;
+  }
+
+  @Override
+  public @Nullable CallRepeater getRepeater() {
+    return handler.getRepeater();
   }
 
   @Override

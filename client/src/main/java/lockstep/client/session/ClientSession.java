@@ -122,6 +122,11 @@ public final class ClientSession implements Request.Holder {
     return id;
   }
 
+  /** Returns a number that grows with each attach. */
+  public long getAttachId() {
+    return attachId;
+  }
+
   public boolean isClosing() {
     return isClosing;
   }

@@ -89,6 +89,10 @@ public class Request extends ClientCommand implements Cancellable {
     isAbandoned = true;
   }
 
+  protected final boolean isOutcomeUnknown() {
+    return resolution != null;
+  }
+
   /** Lets an answered request be submitted again. */
   protected final void clearAbandonment() {
     isAbandoned = false;

@@ -2,6 +2,7 @@ package lockstep.client.session;
 
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the outcome of one request. It gets one result or failure, on the event loop. */
 public interface ResultHandler extends FailureHandler {
@@ -16,6 +17,16 @@ public interface ResultHandler extends FailureHandler {
   /** Returns whether the keys of a transaction are only predicted, even if there is just one. */
   default boolean areKeysPredicted() {
     return false;
+  }
+
+  /** Returns the thread that submits a call, whose transactions follow its ordered calls, or 0. */
+  default long getThreadId() {
+    return 0;
+  }
+
+  /** Returns null if an ordered call is not repeated when a server asks for a class. */
+  default @Nullable CallRepeater getRepeater() {
+    return null;
   }
 
   /** Precedes a result after which a resubmission of the call must repeat {@code values}. */

@@ -2,6 +2,7 @@ package lockstep.client.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.client.session.CallRepeater;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
 import lockstep.protocol.DeliveredValue;
@@ -17,6 +18,18 @@ final class RecordingHandler
   PutReservation reservation;
   boolean failsFast;
   boolean areKeysPredicted;
+  long threadId;
+  CallRepeater repeater;
+
+  @Override
+  public long getThreadId() {
+    return threadId;
+  }
+
+  @Override
+  public CallRepeater getRepeater() {
+    return repeater;
+  }
 
   @Override
   public boolean areKeysPredicted() {

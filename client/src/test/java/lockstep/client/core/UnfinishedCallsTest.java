@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** All names have shard 0 as their home. Request 1 is an unfinished ordered call on KEY. */
 class UnfinishedCallsTest {
   private static final int POOL = 1;
+  private static final long THREAD_ID = 7;
   private static final List<ObjectName> NAMES =
       IntStream.iterate(0, index -> index + 1)
           .mapToObj(index -> ObjectName.of("key" + index))
@@ -47,7 +48,9 @@ class UnfinishedCallsTest {
   }
 
   private void submitOrderedCall() {
-    cluster.client.submit(createCall(KEY, true), null, TIMEOUT_NANOS, new RecordingHandler());
+    RecordingHandler callHandler = new RecordingHandler();
+    callHandler.threadId = THREAD_ID;
+    cluster.client.submit(createCall(KEY, true), null, TIMEOUT_NANOS, callHandler);
   }
 
   private Cancellable submitTransaction(ObjectName key) {
@@ -91,6 +94,32 @@ class UnfinishedCallsTest {
   }
 
   @Test
+  void transactionFollowsAllCallsOfItsThreadSinceItCanDiscoverTheirKeys() {
+    handler.threadId = THREAD_ID;
+    submitTransaction(OTHER_KEY);
+    cluster.advanceMillis(3000);
+    assertThat(leader.drainRequests()).isEmpty();
+    leader.reply(1, RETURNED);
+    assertThat(leader.drainRequests()).hasSize(1);
+  }
+
+  @Test
+  void transactionPassesAStuckCallOfItsThreadUnlessItNeedsTheLostShardToo() {
+    handler.threadId = THREAD_ID;
+    submitTransaction(OTHER_KEY);
+    assertThat(leader.drainRequests()).isEmpty();
+    leader.send(
+        new ServerMessage.GatewayStatus(true, ScriptedCluster.NODE_IDS, true, List.of(POOL)));
+    cluster.advanceMillis(500);
+    assertThat(leader.drainRequests()).hasSize(1);
+    leader.reply(2, new Result.ShardUnreachable(POOL));
+    cluster.advanceMillis(3000);
+    assertThat(leader.drainRequests()).isEmpty();
+    leader.reply(1, RETURNED);
+    assertThat(leader.drainRequests()).hasSize(1);
+  }
+
+  @Test
   void transactionWatchAndScanFollowTheCall() {
     submitTransaction(KEY);
     cluster.client.watch(KEY, TIMEOUT_NANOS, handler);
@@ -107,6 +136,15 @@ class UnfinishedCallsTest {
     assertThat(leader.drain()).isEmpty();
     leader.reply(1, RETURNED);
     assertThat(leader.drain()).hasSize(3);
+  }
+
+  @Test
+  void barrierBeforeTheRemovalOfAWatchFollowsTheCall() {
+    cluster.client.awaitWatchEvents(KEY, TIMEOUT_NANOS, handler);
+    assertThat(leader.drain()).isEmpty();
+    assertThat(handler.events).isEmpty();
+    leader.reply(1, RETURNED);
+    assertThat(leader.drain().size() + handler.events.size()).isPositive();
   }
 
   @Test

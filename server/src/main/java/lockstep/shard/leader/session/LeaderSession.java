@@ -96,6 +96,10 @@ public final class LeaderSession {
     return session.getId();
   }
 
+  public int getAttachCount() {
+    return attachCount;
+  }
+
   public boolean isConnected() {
     return client != null && client.isOpen();
   }
@@ -113,9 +117,7 @@ public final class LeaderSession {
     return runningBytes;
   }
 
-  /**
-   * Returns whether request {@code sequence} was admitted in an earlier term and awaits its copy.
-   */
+  /** Returns whether request {@code sequence} was admitted, does not run, and awaits its copy. */
   public boolean needsCopy(long sequence) {
     return PendingRequest.DEFERRED.equals(session.findPendingRequest(sequence))
         && runningRequests.findValue(sequence) == null;

@@ -2,6 +2,7 @@ package lockstep.shard.leader.transaction.origin;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -38,6 +39,7 @@ import lockstep.shard.routing.KeyMatch;
 import lockstep.shard.routing.PredictionFilter;
 import lockstep.shard.routing.SpeculationPolicy;
 import lockstep.shard.session.PendingRequest;
+import lockstep.shard.state.Command;
 import lockstep.shard.transaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
   private final CoordinatorLeader coordinator;
   private final WaitQueue waitQueue = new WaitQueue();
   private final OrderedCalls orderedCalls = new OrderedCalls();
+  private final ClassBarriers classBarriers;
   private final ParkedTransactions parked;
   private final PredictionFilter predictions = new PredictionFilter();
   private final SpeculationPolicy speculation = new SpeculationPolicy();
@@ -91,6 +94,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     this.bundles = bundles;
     this.runner = runner;
     this.coordinator = coordinator;
+    classBarriers = new ClassBarriers(gateway);
     hints = new ClientHints(term);
     window = new TransactionWindow(term.context.nanoTime());
     parked = new ParkedTransactions(term, probeResponder, coordinator, waitQueue);
@@ -108,6 +112,13 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       long timeoutMillis,
       long exchangedBytes,
       @Nullable SwapRun run) {
+    if (operation.isOrdered()
+        && classBarriers.tryHoldCall(session, sequence, operation.keys().get(0))) {
+      if (sequence == session.session.getNextSequence()) {
+        term.appendCommand(new Command.Defer(session.getId(), sequence));
+      }
+      return;
+    }
     Footprint footprint = predictions.filterPrediction(operation);
     CallRunner.Discovery discovery =
         operation.isOrdered()
@@ -122,6 +133,9 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
                 timeoutMillis,
                 run);
     if (discovery == null) {
+      if (run == null || !run.isOpen()) {
+        recordResult(session, sequence, operation);
+      }
       return;
     }
     boolean speculates =
@@ -165,6 +179,31 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       hints.sendHints(requireNonNull(session.client), operation, forwarded.coordinator());
     } else if (operation.isOrdered() && transaction.predecessor == null && session.client != null) {
       term.sendPoolHint(session.client, operation.keys().get(0));
+    }
+  }
+
+  /** Follows each sending of the result of {@code operation}. See {@link ClassBarriers}. */
+  public boolean recordResult(LeaderSession session, long sequence, Operation.Transact operation) {
+    return operation.isOrdered()
+        && operation.keys().size() == 1
+        && classBarriers.recordResult(session, sequence, operation.keys().get(0));
+  }
+
+  /** Stops the calls behind {@code transaction}, the last first, if it has asked for a class. */
+  private void holdSuccessors(RunningTransaction transaction) {
+    LeaderSession session = gateway.findSession(transaction.request.sessionId());
+    if (session == null
+        || !recordResult(session, transaction.request.sequence(), transaction.operation)) {
+      return;
+    }
+    ArrayDeque<Long> sequences = new ArrayDeque<>();
+    for (RunningTransaction call = transaction.successor; call != null; call = call.successor) {
+      sequences.push(call.request.sequence());
+    }
+    for (long sequence : sequences) {
+      if (classBarriers.tryHoldCall(session, sequence, transaction.operation.keys().get(0))) {
+        session.stopRequest(sequence);
+      }
     }
   }
 
@@ -461,8 +500,11 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       coordinator.stopAttempt(local.attemptId());
     }
     parked.endTurns(transaction);
-    RunningTransaction next =
-        transaction.operation.isOrdered() ? orderedCalls.removeCall(transaction) : null;
+    if (!transaction.operation.isOrdered()) {
+      return;
+    }
+    holdSuccessors(transaction);
+    RunningTransaction next = orderedCalls.removeCall(transaction);
     if (next != null && next.state.getWaitCause() == Cause.PREDECESSOR) {
       term.scheduleTask(() -> resumeOrderedCalls(next));
     }
@@ -502,6 +544,7 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
   public void handleTick() {
     retransmitMessages((shard, sentNanos) -> !term.context.isShardReachable(shard));
     resumeDispatch();
+    classBarriers.handleTick();
     boolean hasOutage = !window.isEmpty() && term.hasOutage();
     parked.handleTick(hasOutage);
     Set<RunningTransaction> stuck = hasOutage ? findStuckTransactions() : Set.of();
