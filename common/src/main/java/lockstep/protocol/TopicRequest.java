@@ -69,4 +69,11 @@ public sealed interface TopicRequest {
   /** Removes a descriptor, unless it is that of a later topic with another partition count. */
   @Tag(5)
   record DeleteDescriptor(int partitionCount) implements TopicRequest {}
+
+  /**
+   * Waits until the shard of a coordinator has version 5, which a client can learn of first. It
+   * changes nothing. From version 5.
+   */
+  @Tag(6)
+  record AwaitCoordinator() implements TopicRequest {}
 }

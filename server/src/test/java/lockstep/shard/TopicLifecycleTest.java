@@ -379,6 +379,17 @@ class TopicLifecycleTest {
   }
 
   @Test
+  void aClientThatKnowsOfVersionFiveWaitsForTheShard() {
+    TestClient client = connectTo(DESCRIPTOR);
+    assertThat(client.call(new Operation.UseTopic(DESCRIPTOR, new TopicRequest.AwaitCoordinator())))
+        .isNull();
+
+    finalizeUpgrade();
+
+    assertThat(client.results.values()).containsExactly(DONE);
+  }
+
+  @Test
   void aTopicOfVersionFourKeepsItsValuesAndGetsItsMissingParts() {
     call(DESCRIPTOR, createOpening(SETTINGS));
     callEach(TOPIC.listPartitions().subList(0, 2), new TopicRequest.CreatePartition(SETTINGS));

@@ -132,7 +132,7 @@ final class FanOut implements Cancellable {
     }
   }
 
-  private static RequestFailure removeResolution(RequestFailure failure) {
+  static RequestFailure removeResolution(RequestFailure failure) {
     return failure.resolution() == null
         ? failure
         : RequestFailure.createUnavailable(failure.message());

@@ -32,6 +32,7 @@ final class TopicProcedure implements Cancellable {
 
   private final ClientCore core;
   private final TopicName name;
+  private final boolean isCoordinated;
   private final long timeoutNanos;
   private final ResultHandler handler;
 
@@ -44,6 +45,7 @@ final class TopicProcedure implements Cancellable {
     this.core = core;
     this.timeoutNanos = timeoutNanos;
     this.handler = handler;
+    isCoordinated = core.getClusterVersion() >= FormatVersion.VERSION_5;
     name = requireNonNull(TopicName.parse(use.channel()));
     if (use.request() instanceof TopicRequest.Open open) {
       openTopic(open);
@@ -65,21 +67,18 @@ final class TopicProcedure implements Cancellable {
             && (isDeletion || use.request() instanceof TopicRequest.Subscribe);
   }
 
-  private boolean isCoordinated() {
-    return core.getClusterVersion() >= FormatVersion.VERSION_5;
-  }
-
   private void openTopic(TopicRequest.Open open) {
-    boolean wasCoordinated = isCoordinated();
-    submitToDescriptor(
+    submitFirstStep(
+        name.toDescriptor().toObjectName(),
         open,
         createFirstHandler(
             opened -> {
               TopicSettings settings = ((Result.TopicOpened) opened).settings();
               TopicName topic = TopicName.ofTopic(name.topic(), settings.partitionCount());
               TopicRequest creation = new TopicRequest.CreatePartition(settings);
-              if (wasCoordinated) {
-                repairParts(topic, creation, opened);
+              if (isCoordinated) {
+                repairParts(
+                    topic, creation, createLaterHandler(() -> handler.handleResult(opened)));
               } else {
                 submitToParts(
                     topic, creation, createLaterHandler(() -> confirmTopic(open, settings)));
@@ -125,9 +124,11 @@ final class TopicProcedure implements Cancellable {
 
   private void deleteTopic() {
     TopicRequest deletion = new TopicRequest.DeleteDescriptor(name.partitionCount());
-    if (isCoordinated()) {
-      submitToDescriptor(
-          deletion, createFirstHandler(done -> repairParts(name, new TopicRequest.Delete(), done)));
+    if (isCoordinated) {
+      submitFirstStep(
+          name.toDescriptor().toObjectName(),
+          deletion,
+          createFirstHandler(done -> deleteLeftovers()));
     } else {
       ResultHandler last = createLaterHandler(() -> handler.handleResult(DONE));
       submitToParts(
@@ -139,40 +140,31 @@ final class TopicProcedure implements Cancellable {
 
   /** Partition 0 goes first in version 4 too, so that it alone decides a limit. */
   private void subscribe(TopicRequest.Subscribe subscription) {
-    boolean wasCoordinated = isCoordinated();
     ObjectName firstFeed = name.listFeeds().get(0);
-    Runnable create =
-        () ->
-            submit(
-                new Operation.UseTopic(firstFeed, subscription),
-                createFirstHandler(
-                    done -> {
-                      if (wasCoordinated) {
-                        repairParts(name, subscription, done);
-                      } else {
-                        submitToParts(
-                            name,
-                            subscription,
-                            createLaterHandler(() -> handler.handleResult(done)));
-                      }
-                    }));
-    if (!wasCoordinated) {
-      create.run();
+    ResultHandler last = createLaterHandler(() -> handler.handleResult(DONE));
+    if (!isCoordinated) {
+      submitFirstStep(
+          firstFeed,
+          subscription,
+          createFirstHandler(done -> submitToParts(name, subscription, last)));
       return;
     }
+    Runnable repair = () -> repairParts(name, subscription, last);
+    Runnable create =
+        () -> submitFirstStep(firstFeed, subscription, createFirstHandler(done -> repair.run()));
     core.selectReachable(
         name.listFeeds(),
         feeds -> {
           if (feeds.isEmpty() || feeds.contains(firstFeed)) {
             create.run();
           } else {
-            findFeed(feeds, create);
+            findFeed(feeds, repair, create);
           }
         });
   }
 
-  /** Succeeds if one of {@code feeds} exists, which proves that its coordinator has accepted it. */
-  private void findFeed(List<ObjectName> feeds, Runnable onAbsence) {
+  /** Any of {@code feeds} that exists proves that the coordinator has accepted the subscription. */
+  private void findFeed(List<ObjectName> feeds, Runnable onPresence, Runnable onAbsence) {
     AtomicInteger pendingCount = new AtomicInteger(feeds.size());
     AtomicBoolean isFound = new AtomicBoolean();
     Runnable countMiss =
@@ -186,7 +178,7 @@ final class TopicProcedure implements Cancellable {
           if (result instanceof Result.Failed) {
             countMiss.run();
           } else if (!isFound.getAndSet(true)) {
-            handler.handleResult(DONE);
+            onPresence.run();
           }
         };
     for (ObjectName feed : feeds) {
@@ -197,25 +189,44 @@ final class TopicProcedure implements Cancellable {
 
   private void unsubscribe() {
     TopicRequest deletion = new TopicRequest.Delete();
-    if (isCoordinated()) {
-      submit(
-          new Operation.UseTopic(name.listFeeds().get(0), deletion),
-          createFirstHandler(done -> repairParts(name, deletion, done)));
+    if (isCoordinated) {
+      submitFirstStep(
+          name.listFeeds().get(0), deletion, createFirstHandler(done -> deleteLeftovers()));
     } else {
       submitToParts(name, deletion, handler);
     }
   }
 
-  /** Sends {@code request} to the parts that are no coordinators, and ends in {@code result}. */
-  private void repairParts(TopicName handle, TopicRequest request, Result result) {
+  /** The deletion is complete, whatever becomes of the parts that its coordinator did not have. */
+  private void deleteLeftovers() {
+    repairParts(
+        name,
+        new TopicRequest.Delete(),
+        ResultHandler.onCompletion(() -> handler.handleResult(DONE)));
+  }
+
+  /** Sends {@code request} to the reachable parts that are no coordinators. */
+  private void repairParts(TopicName handle, TopicRequest request, ResultHandler next) {
     List<ObjectName> parts =
         FanOut.listParts(handle).stream()
             .filter(part -> !TopicName.getCoordinatorName(part).equals(part))
             .toList();
-    ResultHandler last = ResultHandler.onCompletion(() -> handler.handleResult(result));
     Operation.UseTopic use = new Operation.UseTopic(handle.toObjectName(), request);
     core.selectReachable(
-        parts, reachable -> addRequest(new FanOut(core, use, reachable, timeoutNanos, last)));
+        parts, reachable -> addRequest(new FanOut(core, use, reachable, timeoutNanos, next)));
+  }
+
+  /** A shard that still has version 4 would apply {@code request} only to {@code target}. */
+  private void submitFirstStep(ObjectName target, TopicRequest request, ResultHandler next) {
+    Runnable send = () -> submit(new Operation.UseTopic(target, request), next);
+    if (!isCoordinated) {
+      send.run();
+      return;
+    }
+    submit(
+        new Operation.UseTopic(target, new TopicRequest.AwaitCoordinator()),
+        createHandler(
+            result -> send.run(), failure -> next.handleFailure(FanOut.removeResolution(failure))));
   }
 
   private void submitToDescriptor(TopicRequest request, ResultHandler next) {
@@ -246,7 +257,6 @@ final class TopicProcedure implements Cancellable {
 
   /** For the first step of a change, whose refusal or failure is that of the whole procedure. */
   private ResultHandler createFirstHandler(Consumer<Result> onSuccess) {
-    boolean isWholeChange = isCoordinated();
     return createHandler(
         result -> {
           if (result instanceof Result.Failed) {
@@ -257,7 +267,7 @@ final class TopicProcedure implements Cancellable {
         },
         failure ->
             handler.handleFailure(
-                isWholeChange || failure.resolution() == null
+                isCoordinated || failure.resolution() == null
                     ? failure
                     : FanOut.createPartialFailure(failure.message())));
   }

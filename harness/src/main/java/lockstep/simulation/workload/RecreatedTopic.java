@@ -37,6 +37,7 @@ final class RecreatedTopic {
   private final Scheduler scheduler;
   private final List<SimulatedTopic> handles;
   private final TopicLifecycleHistory history;
+  private final Set<SimulatedTopic> createdHandles = new HashSet<>();
   private final boolean isCoordinated;
   private long lastRetentionMillis = TopicSettings.DEFAULT_RETENTION_MILLIS;
 
@@ -72,7 +73,9 @@ final class RecreatedTopic {
     remainingActionCount--;
     SimulatedTopic handle = handles.get(scheduler.drawBoolean(0.8) ? 0 : 1);
     int choice = scheduler.getRandom().nextInt(12);
-    if (choice >= 7 || (!isCoordinated && unfinishedChangeCount > 0)) {
+    if (choice == 7 && isCoordinated && createdHandles.contains(handle)) {
+      sendLateStep(actions, handle);
+    } else if (choice >= 7 || (!isCoordinated && unfinishedChangeCount > 0)) {
       actions.putValue(handle, value, /* key= */ 0, /* isPlain= */ scheduler.drawBoolean(0.3));
     } else if (choice < 2) {
       openTopic(actions, handle, value);
@@ -89,6 +92,24 @@ final class RecreatedTopic {
     }
   }
 
+  /** Sends a step of a client of release 0.4, to shards that a creation has raised to version 5. */
+  private void sendLateStep(TopicActions actions, SimulatedTopic handle) {
+    boolean isDeletion = scheduler.drawBoolean(0.5);
+    List<ObjectName> feeds =
+        handle.name.toSubscription(scheduler.drawElement(SUBSCRIPTION_NAMES)).listFeeds();
+    boolean isFeed = feeds.size() > 1 && scheduler.drawBoolean(0.5);
+    TopicRequest creation =
+        isFeed
+            ? new TopicRequest.Subscribe(TopicRequest.EARLIEST)
+            : new TopicRequest.CreatePartition(handle.settings);
+    ObjectName part =
+        scheduler.drawElement(
+            isFeed ? feeds.subList(1, feeds.size()) : handle.name.listPartitions());
+    actions.submitWithTimeout(
+        new Operation.UseTopic(part, isDeletion ? new TopicRequest.Delete() : creation),
+        result -> {});
+  }
+
   private void openTopic(TopicActions actions, SimulatedTopic handle, long value) {
     long retentionMillis = ++lastRetentionMillis;
     submitChange(
@@ -98,6 +119,7 @@ final class RecreatedTopic {
         result -> {
           if (result instanceof Result.TopicOpened) {
             history.recordCreation(retentionMillis, scheduler.takeTimestamp());
+            createdHandles.add(handle);
             actions.putValue(handle, value, /* key= */ 0, /* isPlain= */ false);
           }
         });

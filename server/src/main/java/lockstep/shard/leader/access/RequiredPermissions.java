@@ -32,6 +32,8 @@ final class RequiredPermissions {
     addKinds(UNCHECKED, Operation.Transact.class, Operation.UseTopic.class);
     // These only end what the session has started, and their results reveal nothing.
     addKinds(UNCHECKED, Operation.Unwatch.class, Operation.CancelDemand.class);
+    // It changes nothing, and reveals nothing about its name.
+    addKinds(UNCHECKED, TopicRequest.AwaitCoordinator.class);
     // The reads and scans of a snapshot are checked like any other.
     addKinds(UNCHECKED, ClientMessage.OpenSnapshot.class, ClientMessage.CloseSnapshot.class);
     addKinds(

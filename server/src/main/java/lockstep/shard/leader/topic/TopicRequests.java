@@ -43,6 +43,7 @@ public final class TopicRequests {
   private final TopicAdmission admission;
   private final TopicCoordinator coordinator;
   private final PartUpdater updater;
+  private final TopicWaiters<Runnable> versionWaiters = new TopicWaiters<>();
 
   TopicRequests(
       Term term,
@@ -79,17 +80,20 @@ public final class TopicRequests {
 
   /** Returns whether {@code request} is one that a name of {@code kind} accepts. */
   private static boolean isSupported(TopicName.Kind kind, TopicRequest request) {
-    return switch (kind) {
-      case DESCRIPTOR ->
-          request instanceof TopicRequest.Open || request instanceof TopicRequest.DeleteDescriptor;
-      case PARTITION ->
-          request instanceof TopicRequest.CreatePartition || request instanceof TopicRequest.Delete;
-      case FEED ->
-          request instanceof TopicRequest.Subscribe
-              || request instanceof TopicRequest.Seek
-              || request instanceof TopicRequest.Delete;
-      default -> false;
-    };
+    return request instanceof TopicRequest.AwaitCoordinator
+        || switch (kind) {
+          case DESCRIPTOR ->
+              request instanceof TopicRequest.Open
+                  || request instanceof TopicRequest.DeleteDescriptor;
+          case PARTITION ->
+              request instanceof TopicRequest.CreatePartition
+                  || request instanceof TopicRequest.Delete;
+          case FEED ->
+              request instanceof TopicRequest.Subscribe
+                  || request instanceof TopicRequest.Seek
+                  || request instanceof TopicRequest.Delete;
+          default -> false;
+        };
   }
 
   /** Returns null unless the name of {@code use} is well-formed and accepts its request. */
@@ -110,7 +114,9 @@ public final class TopicRequests {
       long sessionId, long sequence, Operation.UseTopic use, Runnable retry) {
     ObjectName name = use.channel();
     TopicName parsed = parseTarget(use);
-    if (!isCoordinated() || parsed == null || use.request() instanceof TopicRequest.Seek) {
+    if (use.request() instanceof TopicRequest.AwaitCoordinator) {
+      return isCoordinated() ? null : versionWaiters.addWaiter(name, retry);
+    } else if (!isCoordinated() || parsed == null || use.request() instanceof TopicRequest.Seek) {
       return null;
     } else if (isCoordinator(parsed)) {
       return coordinator.deferRequest(name, retry);
@@ -155,8 +161,10 @@ public final class TopicRequests {
       createFeed(request, subscription.startMillis());
     } else if (use.request() instanceof TopicRequest.Seek seek) {
       seekFeed(request, seek.startMillis());
-    } else {
+    } else if (use.request() instanceof TopicRequest.Delete) {
       deletePart(request);
+    } else {
+      completeRequest(request, DONE, null);
     }
     return true;
   }
@@ -299,6 +307,9 @@ public final class TopicRequests {
   }
 
   void handleTick() {
+    if (isCoordinated()) {
+      versionWaiters.listAllWaiters().forEach(waiter -> waiter.request.run());
+    }
     coordinator.handleTick();
     updater.handleTick();
   }
