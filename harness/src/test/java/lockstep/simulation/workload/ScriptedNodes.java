@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.UpgradeAdmin;
 import lockstep.client.core.ClientCore;
 import lockstep.client.core.CutHandler;
 import lockstep.client.core.ReadHandler;
@@ -48,6 +49,7 @@ import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
 import lockstep.transport.Address;
 import lockstep.transport.ConnectionHandler;
+import lockstep.wire.FormatVersion;
 
 /** Whole production nodes in virtual time, with no random fault. */
 final class ScriptedNodes {
@@ -194,15 +196,30 @@ final class ScriptedNodes {
     }
 
     CompletableFuture<Long> increment(Key key, int paddingBytes) {
+      return incrementKeys(List.of(key), paddingBytes);
+    }
+
+    /** Increments one key on each shard in one transaction, and returns the count of the first. */
+    CompletableFuture<Long> incrementAllShards(String prefix) {
+      return incrementKeys(
+          IntStream.range(0, cluster.getProfile().shardCount())
+              .mapToObj(shard -> new Key(shard, findName(prefix, shard), null))
+              .toList(),
+          0);
+    }
+
+    private CompletableFuture<Long> incrementKeys(List<Key> keys, int paddingBytes) {
       Program program =
           new Program(
               ++lastOperationId,
-              List.of(new Program.Write(key, Program.ValidatorChange.KEEP)),
+              keys.stream()
+                  .<Program.Step>map(key -> new Program.Write(key, Program.ValidatorChange.KEEP))
+                  .toList(),
               paddingBytes);
       Call call = new Call(null, Program.CODEC.encode(program));
       CompletableFuture<Long> count = new CompletableFuture<>();
       core.submit(
-          new Operation.Transact(call, List.of(key.name()), List.of(), List.of()),
+          new Operation.Transact(call, keys.stream().map(Key::name).toList(), List.of(), List.of()),
           null,
           ClientCore.NO_TIMEOUT,
           new ResultHandler() {
@@ -381,12 +398,25 @@ final class ScriptedNodes {
   /** Runs the production {@code force} once the servers have noticed their failed peers. */
   void runForce(Integer... historyNodeIds) throws IOException {
     scheduler.runFor(5 * SECOND);
-    List<Address> seeds =
-        cluster.getServers().stream().map(server -> server.getOptions().listenAddress()).toList();
-    try (ClusterAdmin admin = CommandProcess.startAdmin(scheduler, network, seeds, 10 * TIMEOUT);
+    try (ClusterAdmin admin = startAdmin();
         ForcedRecovery recovery = ForcedRecovery.plan(admin, List.of(historyNodeIds))) {
       recovery.execute();
     }
+  }
+
+  /** Restarts the servers with the newest release, and raises the cluster to its version. */
+  void upgradeCluster() throws IOException {
+    cluster.restartWithRelease(FormatVersion.SUPPORTED.newest());
+    try (ClusterAdmin admin = startAdmin()) {
+      UpgradeAdmin.finalizeUpgrade(admin);
+    }
+    scheduler.runFor(SECOND);
+  }
+
+  ClusterAdmin startAdmin() {
+    List<Address> seeds =
+        cluster.getServers().stream().map(server -> server.getOptions().listenAddress()).toList();
+    return CommandProcess.startAdmin(scheduler, network, seeds, 10 * TIMEOUT);
   }
 
   StatusRound awaitHealthy() {
