@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import lockstep.recovery.ClusterBackup;
+import lockstep.test.ClojureTests;
 import lockstep.testing.TestCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,11 @@ class DocumentationTest {
     } finally {
       Var.popThreadBindings();
     }
+  }
+
+  @Test
+  void recipesHandleTheirFailures() {
+    ClojureTests.runNamespace("lockstep.project.recipe-test");
   }
 
   /** Evaluates {@code code}, and returns the number of results that it states. */
