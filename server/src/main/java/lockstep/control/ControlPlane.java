@@ -83,7 +83,7 @@ public final class ControlPlane implements PeerEvents {
     stalledNodes = new StalledNodes(directory);
     compactor = new WalCompactor(services.wal(), loops, services.options());
     quarantineCleaner = new QuarantineCleaner(loops, storage, services);
-    verificationRecorder = new VerificationRecorder(loops, services);
+    verificationRecorder = new VerificationRecorder(loops, services, loop.nanoTime());
     syncDelay = new SyncDelayMeter(services.wal(), loop::nanoTime);
     balancer = new Balancer(loops, services, resources, failureDetector);
   }
@@ -98,7 +98,7 @@ public final class ControlPlane implements PeerEvents {
     detectStalledDisk();
     stalledNodes.handleTick(loop.nanoTime());
     if (tick % TICKS_PER_MAINTENANCE == 0) {
-      verificationRecorder.handleTick();
+      verificationRecorder.handleTick(loop.nanoTime());
       services.reachability().refresh(tick);
       resources.handleTick();
 

@@ -10,6 +10,9 @@ import lockstep.replica.context.NodeServices;
  * recovered are durable. Runs on the control loop.
  */
 final class VerificationRecorder {
+  /** A gate uses a proof after one election timeout. The second lets the peers connect. */
+  private static final int SETTLING_TIMEOUT_COUNT = 2;
+
   private final ShardLoops loops;
   private final NodeServices services;
 
@@ -18,13 +21,18 @@ final class VerificationRecorder {
 
   private boolean isComplete;
   private long endPosition;
+  private final long settledNanos;
 
-  VerificationRecorder(ShardLoops loops, NodeServices services) {
+  VerificationRecorder(ShardLoops loops, NodeServices services, long nowNanos) {
     this.loops = loops;
     this.services = services;
+    settledNanos = nowNanos + SETTLING_TIMEOUT_COUNT * services.timeouts().getElectionNanos();
   }
 
-  void handleTick() {
+  void handleTick(long nowNanos) {
+    if (nowNanos - settledNanos >= 0) {
+      services.prover().markSettled();
+    }
     if (recordIfDurable()) {
       boolean isFirstBoot = services.directory().isFirstBoot();
       isComplete = loops.getHosts().stream().allMatch(ShardHost::isVerified);

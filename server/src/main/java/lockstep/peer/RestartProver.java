@@ -65,12 +65,19 @@ public final class RestartProver {
   /** The shards in which this boot has been verified, with all that this took on the disk. */
   private final Set<Integer> verifiedShards = new TreeSet<>();
 
+  /** The proof for the gates of this boot. {@link #store} has the one for the next boot. */
+  private volatile RestartProof currentProof;
+
+  /** Whether every replica that has a majority has had the time to use {@link #currentProof}. */
+  private boolean hasSettled;
+
   private final boolean hasInheritedShards;
   private volatile boolean isVerified;
   private volatile @Nullable Integer voidingPeerId;
 
   public RestartProver(ProofStore store) {
     this.store = store;
+    currentProof = store.getProof();
     hasInheritedShards = !store.getProof().shards().isEmpty();
   }
 
@@ -79,13 +86,13 @@ public final class RestartProver {
    * the shard is alive and {@link #canConfirm} it. Call it after testing that. Thread-safe.
    */
   public boolean isProven(int shard) {
-    RestartProof proof = store.getProof();
+    RestartProof proof = currentProof;
     return proof.requiredHolderCount() == 0 && proof.shards().contains(shard);
   }
 
   /** Returns whether live {@code peerId} has always stored the proof's host id. Thread-safe. */
   public boolean canConfirm(int peerId) {
-    return !store.getProof().unawarePeerIds().contains(peerId);
+    return !currentProof.unawarePeerIds().contains(peerId);
   }
 
   /** Returns whether the proof for the next boot lists all replicas of this start. Thread-safe. */
@@ -95,7 +102,7 @@ public final class RestartProver {
 
   /** Explains why a replica of this node waits although it has a majority. Thread-safe. */
   public String describeMissingProof() {
-    RestartProof proof = store.getProof();
+    RestartProof proof = currentProof;
     String markerFailure = store.getMarkerFailure();
     if (!hasInheritedShards) {
       return markerFailure != null
@@ -121,20 +128,31 @@ public final class RestartProver {
    */
   public void addVerifiedShards(Collection<Integer> shards, boolean isComplete) {
     verifiedShards.addAll(shards);
-    RestartProof proof = store.getProof();
+    RestartProof proof = currentProof;
     if (isComplete) {
       dropInheritedShards();
     } else if (proof.requiredHolderCount() == 0) {
       Set<Integer> listedShards = new TreeSet<>(verifiedShards);
       listedShards.addAll(proof.shards());
       saveProof(proof.withShards(List.copyOf(listedShards)));
+    } else {
+      saveProof(proof);
     }
     isVerified |= isComplete;
   }
 
+  /**
+   * From now on, a condition of the inherited proof no longer applies to the verified shards in the
+   * next boot. A proof has one set of conditions, so the unverified shards then leave it.
+   */
+  public void markSettled() {
+    hasSettled = true;
+    saveProof(currentProof);
+  }
+
   /** Returns the compare-and-set for the next ping of {@code peerId}. */
   HostClaim createClaim(int peerId) {
-    RestartProof proof = store.getProof();
+    RestartProof proof = currentProof;
     return new HostClaim(
         otherIdsByPeer.getOrDefault(peerId, proof.previousHostId()), proof.hostId());
   }
@@ -152,7 +170,7 @@ public final class RestartProver {
 
   /** Returns whether {@code storedId} is this node's. If not, the next claim replaces it. */
   boolean handleStoredId(int peerId, long storedId) {
-    RestartProof proof = store.getProof();
+    RestartProof proof = currentProof;
     if (storedId != proof.hostId()) {
       handleMismatch(peerId, storedId);
       otherIdsByPeer.put(peerId, storedId);
@@ -175,7 +193,7 @@ public final class RestartProver {
     if (voidingPeerId != null || !hasInheritedShards || isVerified) {
       return;
     } else if (storedId == NO_HOST_ID) {
-      saveProof(store.getProof().withUnawarePeer(peerId));
+      saveProof(currentProof.withUnawarePeer(peerId));
     } else {
       voidingPeerId = peerId;
       dropInheritedShards();
@@ -195,17 +213,23 @@ public final class RestartProver {
         dropInheritedShards();
       }
       store.saveStopToken(holderIds, minHolderCount);
+      currentProof = store.getProof();
     }
   }
 
   private void dropInheritedShards() {
-    saveProof(store.getProof().withVerifiedShards(List.copyOf(verifiedShards)));
+    saveProof(currentProof.withVerifiedShards(List.copyOf(verifiedShards)));
   }
 
   /** An outdated marker could prove a rolled-back disk, so a failure halts the node. */
   private void saveProof(RestartProof proof) {
+    currentProof = proof;
+    boolean hasCondition = proof.requiredHolderCount() > 0 || !proof.unawarePeerIds().isEmpty();
     try {
-      store.saveProof(proof);
+      store.saveProof(
+          hasSettled && hasCondition && !verifiedShards.isEmpty()
+              ? proof.withVerifiedShards(List.copyOf(verifiedShards))
+              : proof);
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot replace or delete the host marker", failure);
     }

@@ -93,6 +93,9 @@ final class Replica {
 
   private long evictableIndex;
 
+  /** When this replica last had a leader. */
+  private long lastLeaderNanos;
+
   Replica(
       int shard,
       IdentityStore identity,
@@ -103,6 +106,7 @@ final class Replica {
     this.identity = identity;
     this.context = context;
     log = saved.log();
+    lastLeaderNanos = context.nanoTime();
 
     ReplicaIo io = new ReplicaIo(shard, saved.replicaId(), this, context);
     raft = new RaftReplica(saved, io, context.getServices().timeouts());
@@ -179,6 +183,20 @@ final class Replica {
         && !context.getServices().directory().isStopping()
         && state.isLoaded()
         && countUnappliedEntries() <= MAX_APPLY_BACKLOG;
+  }
+
+  /**
+   * Returns whether this replica must stand for election although it is unloaded, because the
+   * others have elected nobody. Their gates may require its log, which only a leader can send.
+   */
+  boolean mustSupplyLog() {
+    return !isStopped
+        && state.isSuspended()
+        && recovery.allowsLeadership()
+        && !raft.hasLiveLeader()
+        && raft.getMembership().getVoters().size() > 1
+        && context.nanoTime() - lastLeaderNanos
+            > 2 * context.getServices().timeouts().getElectionNanos();
   }
 
   private long countUnappliedEntries() {
@@ -268,6 +286,9 @@ final class Replica {
       return;
     }
     step(raft::handleTick);
+    if (raft.hasLiveLeader()) {
+      lastLeaderNanos = context.nanoTime();
+    }
     state.setMayLead(!raft.hasLiveLeader() && recovery.allowsLeadership());
     if (leadership != null) {
       step(leadership::handleTick);
@@ -307,7 +328,14 @@ final class Replica {
     if (leadership != null && leadership.getLeader() != leader) {
       stopLeadership();
     }
-    if (leader != null) {
+    if (leader != null && leadership == null && !state.isLoaded()) {
+      // It was elected only to supply its log, which a majority has once its first entry commits.
+      if (leader.hasCommittedEntry()) {
+        LOGGER.info("shard {}: this unloaded replica has sent its log to a majority", shard);
+        lastLeaderNanos = context.nanoTime();
+        stepDown();
+      }
+    } else if (leader != null) {
       Leadership current = leadership != null ? leadership : startLeadership(leader);
       current.processRaftOutput();
       EntryId lostEntry = current.findLostEntry();
@@ -493,9 +521,6 @@ final class Replica {
   }
 
   private Leadership startLeadership(LeaderRole leader) {
-    if (!state.isLoaded()) {
-      throw new IllegalStateException("shard " + shard + " was elected without its state");
-    }
     LOGGER.info(
         "shard {}: leading term {}, because {}", shard, raft.getTerm(), raft.getElectionCause());
     unappliedBytes = 0;

@@ -72,7 +72,7 @@ final class ReplicaIo implements RaftHost {
 
   @Override
   public boolean isReadyToLead() {
-    return replica.isReadyToLead();
+    return replica.isReadyToLead() || replica.mustSupplyLog();
   }
 
   @Override

@@ -317,6 +317,10 @@ final class RestartProofModel {
     if (state.isOpen || !rules.contains(Rule.PROOF_LISTS_ONLY_VERIFIED_SHARDS)) {
       successors.add("list the shard", next -> setCondition(next, true, 0));
     }
+    if (!state.isOpen && (marker.holders != 0 || marker.unawarePeers != 0)) {
+      // The conditions give way for the other shards, which are verified.
+      successors.add("drop the shard", next -> setCondition(next, false, 0));
+    }
     if (state.isOpen) {
       successors.add("promise", next -> advanceLog(next, false));
     }

@@ -17,7 +17,12 @@ class RestartProofModelTest {
 
     assertThat(outcome.violation()).isEmpty();
     assertThat(outcome.stepNames())
-        .contains("open by proof", "force", "use the token", "use the marker of a stop");
+        .contains(
+            "open by proof",
+            "drop the shard",
+            "force",
+            "use the token",
+            "use the marker of a stop");
   }
 
   @ParameterizedTest

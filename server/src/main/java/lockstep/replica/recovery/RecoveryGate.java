@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>supports no candidate, itself included, whose log is behind the most recent reported one.
  * </ol>
  *
- * <p>The replica is verified once its own log has reached that one. journal/rolled-back-disks.md
- * has the alternatives.
+ * <p>The replica is verified once its own log has reached that one, or once a restart proof shows
+ * that it forgot nothing. The reporter of that log may be unable to lead or to vote.
+ * journal/rolled-back-disks.md has the alternatives.
  */
 public final class RecoveryGate {
   /**
@@ -209,7 +210,7 @@ public final class RecoveryGate {
     } else {
       awaitedNodeIds = hasProvenMajority || isForced ? List.of() : absentNodeIds;
     }
-    if (allowsLeadership()) {
+    if (allowsLeadership() || (isOpen() && hasProvenMajority && hasTimeoutPassed)) {
       isVerified = true;
       awaitedNodeIds = List.of();
       reportsByNode.clear();

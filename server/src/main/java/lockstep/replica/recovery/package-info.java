@@ -14,6 +14,9 @@
  *   <li>A majority has reported, and an operator accepts the risk.
  * </ul>
  *
+ * <p>Without a proof, the replica then supports only candidates with the most recent reported log.
+ * If an unloaded replica has that log, it leads without its state until a majority has the log too.
+ *
  * <p>A node also reports the last committed entry in its quarantine, from the snapshots and all
  * valid WAL pages, including those after the damage. If no reported log reaches that entry, the
  * replica keeps waiting.
