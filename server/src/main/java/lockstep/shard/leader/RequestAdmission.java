@@ -16,6 +16,7 @@ import lockstep.protocol.Result;
 import lockstep.shard.ClientEndpoint;
 import lockstep.shard.leader.channel.ChannelOperations;
 import lockstep.shard.leader.object.BundleManager;
+import lockstep.shard.leader.session.AwaitedCopies;
 import lockstep.shard.leader.session.LeaderSession;
 import lockstep.shard.leader.session.RequestSizes;
 import lockstep.shard.leader.session.SessionGateway;
@@ -63,6 +64,7 @@ final class RequestAdmission {
   private final BundleManager bundles;
   private final OriginLeader origin;
   private final OperationChecks checks;
+  private final AwaitedCopies awaitedCopies;
 
   RequestAdmission(
       Term term,
@@ -81,6 +83,7 @@ final class RequestAdmission {
     this.bundles = bundles;
     this.origin = origin;
     this.checks = checks;
+    awaitedCopies = new AwaitedCopies(gateway.getSessions());
   }
 
   /** Handles a message that refers to the session bound on {@code client}. */
@@ -247,7 +250,7 @@ final class RequestAdmission {
     long sequence = request.sequence();
     Operation operation = request.operation();
     Session state = session.session;
-    if (sequence > state.getNextSequence()) {
+    if (sequence > state.getNextSequence() || awaitedCopies.hasGapBefore(session, sequence)) {
       gateway.detachSession(session, null);
       return true;
     } else if (sequence == state.getNextSequence()) {

@@ -115,6 +115,14 @@ public final class Session {
     return parkedCount;
   }
 
+  /** Returns the sequence numbers of the {@link PendingRequest#DEFERRED} requests, in order. */
+  public long[] listDeferredSequences() {
+    return Arrays.stream(requests.copyKeys())
+        .filter(sequence -> PendingRequest.DEFERRED.equals(findPendingRequest(sequence)))
+        .sorted()
+        .toArray();
+  }
+
   /** Admits {@code sequence} unless it is pending already, and records what it waits in. */
   public void setPending(long sequence, PendingRequest request) {
     claimSequence(sequence);
