@@ -2,6 +2,7 @@ package lockstep.client.consumer;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,9 +63,9 @@ final class CrashIsolation {
   /**
    * By their {@link Suspect#maxRunningCount}, the counts of all suspects and of the running ones.
    */
-  private final TreeMap<Integer, Integer> heldCounts = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> heldCounts = new TreeMap<>();
 
-  private final TreeMap<Integer, Integer> runningCounts = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> runningCounts = new TreeMap<>();
   private int heldCount;
 
   /** Counts the consumer as one of {@code process}, until {@link #close}. */
@@ -79,7 +80,7 @@ final class CrashIsolation {
     return getLowestKey(heldCounts);
   }
 
-  private static int getLowestKey(TreeMap<Integer, Integer> counts) {
+  private static int getLowestKey(NavigableMap<Integer, Integer> counts) {
     return counts.isEmpty() ? UNLIMITED : counts.firstKey();
   }
 
