@@ -110,6 +110,9 @@ public sealed interface AdminReply {
   record MovedKeys(List<CopySummary.MovedKey> movedKeys, List<ObjectName> pooledKeys)
       implements AdminReply {}
 
+  @Tag(74)
+  record Log(LogTerms terms) implements AdminReply {}
+
   /** What a replica is doing. */
   enum ReplicaRole {
     /** Waits for its peers to confirm that its disk is current; neither votes nor answers. */

@@ -24,4 +24,8 @@ public sealed interface CopyRequest {
   /** Answered with {@link AdminReply.MovedKeys}, or {@link AdminReply.Done} if it is not loaded. */
   @Tag(3)
   record ListMovedKeys() implements CopyRequest {}
+
+  /** Answered with {@link AdminReply.Log}. */
+  @Tag(4)
+  record DescribeLog() implements CopyRequest {}
 }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     description = "Print the state of a cluster's nodes and shards.",
     footerHeading = "%nKeys of --json:%n",
     footer = {
-      "healthy: every replica is a caught-up voter, no key is stuck, and no node is stopping, stalled on its disk, or short of disk or heap.",
+      "healthy: every replica is a caught-up voter, no key is stuck, no block of a topic is known to be damaged, and no node is stopping, stalled on its disk, or short of disk or heap.",
       "cluster_id, version: the id is fixed at the creation; upgrades raise the version.",
       "problems[]: is_outage (some requests fail), description, next_step, command (or null). Outages come first.",
       "nodes[]: id, address, zone, up, refusal (why a running node gave no status, or null), draining, shortage (disk, heap or null), replica_count, leader_count, wal_bytes, release (name, versions, promised_version, client_counts).",

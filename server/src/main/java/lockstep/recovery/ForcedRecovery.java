@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -120,8 +121,8 @@ public final class ForcedRecovery implements Closeable {
   /**
    * Asks every server that is up for its copies, and changes nothing.
    *
-   * @param historyNodeIds a shard whose copies have different histories continues from the first of
-   *     these nodes that has a copy
+   * @param historyNodeIds a shard whose copies have different histories continues the history of
+   *     the first of these nodes that has a copy
    */
   public static ForcedRecovery plan(ClusterAdmin admin, List<Integer> historyNodeIds)
       throws IOException {
@@ -291,7 +292,10 @@ public final class ForcedRecovery implements Closeable {
     List<Survivor> copies = findUndisputedHistory(candidates);
     if (copies == null || isDisputedByRoute(shard.id(), copies)) {
       Survivor named = findNamedCopy(shard.id(), candidates);
-      addStep(named, List.of(named), lineages);
+      boolean hasRival = lineages.stream().anyMatch(named.lineage()::conflictsWith);
+      List<Survivor> history =
+          new NamedHistory(connections, named).listCopies(candidates, hasRival);
+      addStep(Collections.max(history, BY_RECENCY), history, lineages);
       return;
     }
     List<Integer> nodeIds = List.copyOf(connections.getNodeIds());

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
+import lockstep.admin.LogTerms;
 import lockstep.admin.Survivor;
 import lockstep.cluster.Lineage;
 import lockstep.cluster.Placement;
@@ -39,6 +40,7 @@ import lockstep.shard.CopySummary;
 import lockstep.shard.StateMachine;
 import lockstep.shard.link.Epochs;
 import lockstep.storage.SegmentFiles;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +75,8 @@ public final class ShardHost {
 
   /** While true there is no replica, and the log of the previous one stays pinned. */
   private boolean isReplacingReplica;
+
+  private CompletableFuture<Boolean> epochStart = CompletableFuture.completedFuture(true);
 
   ShardHost(int shard, ReplicaContext context) {
     this.shard = shard;
@@ -353,6 +357,16 @@ public final class ShardHost {
     return Math.max(ownEpoch, machine == null ? 0 : machine.findHighestEpoch());
   }
 
+  /** Returns the result of the last {@link #startEpoch}, or a completed one. */
+  public CompletableFuture<Boolean> getEpochStart() {
+    return epochStart;
+  }
+
+  /** Requires a replica. */
+  public LogTerms describeLog() {
+    return Objects.requireNonNull(replica).getRecovery().describeLog();
+  }
+
   public boolean canReplaceReplica() {
     return !isReplacingReplica
         && !isDeletingSnapshot
@@ -386,6 +400,7 @@ public final class ShardHost {
         Membership.createForced(member, Lineage.createLineageIds(groupId, parents))
             .withLostNodes(formerNodeIds);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    epochStart = completion;
     context.runInBackground(
         () -> {
           if (unchosen != null) {
@@ -497,6 +512,7 @@ public final class ShardHost {
         // that.
         requestReplacement(route, own);
       } else if (canReplaceReplica()
+          && !reportReusedEpoch(current, route)
           && context.getServices().admission().tryAdmitSnapshot(0, getUsage().stateBytes())) {
         UnchosenReplica unchosen = current.stopAsUnchosen();
         replica = null;
@@ -515,6 +531,25 @@ public final class ShardHost {
       current.stop();
       deleteReplica(replicaId);
     }
+  }
+
+  /**
+   * Returns whether the history of {@code route} must first leave an epoch that {@code unchosen}
+   * has used, and asks its leader to. Separate runs of {@code force} can choose the same one.
+   */
+  private boolean reportReusedEpoch(Replica unchosen, Route route) {
+    int usedEpoch = Objects.requireNonNull(unchosen.acquireMachine()).findHighestEpoch();
+    if (usedEpoch < Epochs.getLinkEpoch(route.term())
+        || usedEpoch == 0
+        || directory.getDescriptor().version() < FormatVersion.VERSION_5) {
+      return false;
+    }
+    if (route.leader() != null) {
+      context
+          .getBatch()
+          .addMessage(route.leader(), new ReplicaMessage.EpochReused(shard, usedEpoch));
+    }
+    return true;
   }
 
   private void deleteReplica(long replicaId) {

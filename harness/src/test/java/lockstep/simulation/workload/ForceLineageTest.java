@@ -9,15 +9,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.recovery.ForcedRecovery;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forced history replaces another only if it descends from it, or was named against it. */
 class ForceLineageTest {
@@ -158,6 +162,59 @@ class ForceLineageTest {
 
     assertOperatorChooses(namedNodeId, expectedCount);
     assertThat(listFiles(1 - namedNodeId, "unchosen-")).isNotEmpty();
+  }
+
+  private void eraseDisk(int nodeId) {
+    servers.get(nodeId).getDisk().erase();
+    servers.get(nodeId).recordDamage();
+  }
+
+  /** Node 2 lags behind node 1 in the same history, by a term as well if both have restarted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namedHistoryContinuesFromItsLatestCopy(boolean hasLaterTerm) throws IOException {
+    nodes.cluster.installRelease(FormatVersion.SUPPORTED.newest());
+    forceAndWrite(10, 0);
+    stopServers(0);
+    eraseDisk(2);
+    forceAndWrite(3, 1);
+    startServers(2);
+    nodes.writeIncrements(0, 1);
+    nodes.scheduler.runFor(SECOND);
+    SimulatedDisk.Image image = servers.get(2).getDisk().captureImage();
+    if (hasLaterTerm) {
+      stopServers(1, 2);
+      startServers(1, 2);
+    }
+    nodes.writeIncrements(0, 2);
+    stopServers(1, 2);
+    servers.get(2).getDisk().restoreImage(image, /* isInPlace= */ true);
+    startServers(0, 1, 2);
+
+    assertOperatorChooses(2, 7);
+  }
+
+  @Test
+  void repeatedForceWaitsForTheCopyThatAnInterruptedOneIsWriting() throws IOException {
+    eraseDisk(1);
+    eraseDisk(2);
+    startServers(0, 1, 2);
+    nodes.scheduler.runFor(5 * SECOND);
+    SimulatedServer survivor = servers.get(0);
+    Runnable runTasks = survivor.holdBackgroundTasks();
+    nodes.cluster.forceShards(survivor, /* epoch= */ 1);
+    while (!nodes.getStatus(survivor).replicas().isEmpty()) {
+      runTasks.run();
+      runTasks = survivor.holdBackgroundTasks();
+      nodes.scheduler.runFor(SECOND / 5);
+    }
+    nodes.scheduler.schedule(SECOND, runTasks);
+
+    try (ClusterAdmin admin = nodes.startAdmin();
+        ForcedRecovery recovery = ForcedRecovery.plan(admin, List.of())) {
+      assertThat(recovery.getSteps()).isEmpty();
+    }
+    assertThat(readCount()).isEqualTo(1);
   }
 
   /** Creates two successive groups, writes ten times, and stops the node. */

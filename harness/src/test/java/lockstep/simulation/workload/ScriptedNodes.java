@@ -199,7 +199,7 @@ final class ScriptedNodes {
       return incrementKeys(List.of(key), paddingBytes);
     }
 
-    /** Increments one key on each shard in one transaction, and returns the count of the first. */
+    /** Increments one key on each shard in one transaction, and returns the lowest count. */
     CompletableFuture<Long> incrementAllShards(String prefix) {
       return incrementKeys(
           IntStream.range(0, cluster.getProfile().shardCount())
@@ -227,7 +227,11 @@ final class ScriptedNodes {
             public void handleResult(Result result) {
               Program.Output output =
                   Program.Output.CODEC.decode(((Result.Returned) result).value());
-              count.complete(output.accesses().get(0).version().number() + 1);
+              count.complete(
+                  output.accesses().stream()
+                      .mapToLong(access -> access.version().number() + 1)
+                      .min()
+                      .orElseThrow());
             }
 
             @Override

@@ -17,7 +17,10 @@ import lockstep.storage.TopicBlock;
 import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link CopyRequest}s about a running or quarantined copy. Its methods block. */
+/**
+ * Answers the {@link CopyRequest}s about the files and the state of a running or quarantined copy.
+ * Its methods block.
+ */
 record CopyInspector(SegmentFiles files, SummaryReader summaryReader, int clusterVersion) {
   interface SummaryReader {
     /** Returns null if the state is not loaded. */

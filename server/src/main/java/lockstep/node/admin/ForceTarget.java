@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import lockstep.admin.AdminReply;
 import lockstep.admin.CopyRequest;
+import lockstep.admin.LogTerms;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.Survivor;
 import lockstep.cluster.ClusterDescriptor;
@@ -51,13 +52,17 @@ final class ForceTarget {
     AtomicInteger highestEpoch = new AtomicInteger();
     List<CompletableFuture<?>> steps = new ArrayList<>();
     for (ShardHost host : cluster.getShards().getHosts()) {
+      ShardLoop owner = cluster.getShards().getOwner(host.getShard());
+      // The step of an interrupted command continues, and has no replica until it has ended.
       steps.add(
-          CompletableFuture.runAsync(
-              () -> {
-                Optional.ofNullable(host.describeSurvivor()).ifPresent(survivors::add);
-                highestEpoch.accumulateAndGet(host.findHighestEpoch(), Math::max);
-              },
-              cluster.getShards().getOwner(host.getShard())));
+          CompletableFuture.completedFuture(host)
+              .thenComposeAsync(ShardHost::getEpochStart, owner)
+              .thenRunAsync(
+                  () -> {
+                    Optional.ofNullable(host.describeSurvivor()).ifPresent(survivors::add);
+                    highestEpoch.accumulateAndGet(host.findHighestEpoch(), Math::max);
+                  },
+                  owner));
     }
     steps.add(RecoverySession.runInBackground(node, () -> survivors.addAll(readQuarantines())));
     return RecoverySession.awaitAll(steps)
@@ -89,7 +94,7 @@ final class ForceTarget {
                 log.getLastTerm(),
                 log.getLastIndex(),
                 log.getMembership(log.getLastIndex()),
-                Lineage.of(log)),
+                Lineage.of(log, replica.base().index())),
             replica);
       }
     }
@@ -113,6 +118,8 @@ final class ForceTarget {
                   || current.lineage().getForceId() != copy.lineage().getForceId()) {
                 return RecoverySession.refuse(
                     "the replica of shard " + shard + " has changed: repeat the command");
+              } else if (request instanceof CopyRequest.DescribeLog) {
+                return CompletableFuture.completedFuture(new AdminReply.Log(host.describeLog()));
               }
               CopySummary summary =
                   CopyInspector.needsSummary(request) ? host.createSummary() : null;
@@ -128,6 +135,9 @@ final class ForceTarget {
   private synchronized AdminReply inspectQuarantine(Survivor copy, CopyRequest request)
       throws IOException {
     QuarantinedReplica replica = getQuarantinedReplica(copy.shard(), copy);
+    if (request instanceof CopyRequest.DescribeLog) {
+      return new AdminReply.Log(LogTerms.of(replica.log(), replica.base().index()));
+    }
     StateMachineFactory factory = node.getEnvironment().stateMachineFactory();
     return new CopyInspector(
             replica.openSegments(),

@@ -91,6 +91,13 @@ public sealed interface ReplicaMessage {
   @Tag(41)
   record RivalReplica(int shard, Lineage lineage) implements ReplicaMessage {}
 
+  /**
+   * The sender's replica, which the receiver's forced history replaces, has had links in {@code
+   * linkEpoch}. Other shards may have counted its commands there. It needs version 5.
+   */
+  @Tag(42)
+  record EpochReused(int shard, int linkEpoch) implements ReplicaMessage {}
+
   /** A client has proved that the shard committed {@code entry}, which its leader lacked. */
   @Tag(150)
   record CommitLost(int shard, EntryId entry) implements ReplicaMessage {}

@@ -2,6 +2,7 @@ package lockstep.replica.recovery;
 
 import java.util.List;
 import lockstep.admin.AdminReply.ReplicaRole;
+import lockstep.admin.LogTerms;
 import lockstep.cluster.Lineage;
 import lockstep.cluster.Route;
 import lockstep.raft.EntryId;
@@ -35,6 +36,7 @@ public final class RecoveryState {
 
   private final int shard;
   private final RaftReplica raft;
+  private final ReplicaContext context;
 
   private final ForkDetector forkDetector;
   private final RecoveryGate gate;
@@ -60,6 +62,7 @@ public final class RecoveryState {
   public RecoveryState(int shard, RaftReplica raft, ReplicaContext context) {
     this.shard = shard;
     this.raft = raft;
+    this.context = context;
 
     forkDetector = new ForkDetector(shard, raft, context);
     gate = new RecoveryGate(shard, raft, forkDetector, context);
@@ -135,7 +138,29 @@ public final class RecoveryState {
       handleLostCommit(lost.entry());
     } else if (message instanceof ReplicaMessage.RivalReplica rival) {
       stopIfRival(rival.lineage());
+    } else if (message instanceof ReplicaMessage.EpochReused reused) {
+      leaveEpoch(reused.linkEpoch());
     }
+  }
+
+  /** The next leader restarts all links, and the ids that others hold, in a later epoch. */
+  private void leaveEpoch(int usedEpoch) {
+    if (raft.getLeader() != null
+        && Epochs.getLinkEpoch(raft.getTerm()) <= usedEpoch
+        && usedEpoch < Epochs.MAX_EPOCH) {
+      LOGGER.warn(
+          "shard {}: the history that `force` replaced has used epoch {}; restarting all links",
+          shard,
+          usedEpoch);
+      raft.abstainThrough(
+          new TermSkip(usedEpoch + 1, context.currentTimeMillis() / 1000)
+              .skipTerms(raft.getTerm()));
+      removalCheck.handleConfirmation(raft.getTerm());
+    }
+  }
+
+  public LogTerms describeLog() {
+    return LogTerms.of(raft.getLog(), raft.getCommitIndex());
   }
 
   public void handleNodeConnected(int nodeId) {
@@ -223,7 +248,7 @@ public final class RecoveryState {
   }
 
   public Lineage getLineage() {
-    return Lineage.of(raft.getLog());
+    return Lineage.of(raft.getLog(), raft.getCommitIndex());
   }
 
   /** Returns whether a forced recovery has continued the shard without this replica. */

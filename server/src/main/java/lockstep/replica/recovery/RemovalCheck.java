@@ -105,7 +105,10 @@ public final class RemovalCheck {
           .addMessage(
               leader,
               new ReplicaMessage.EntryQuery(
-                  shard, findRequiredEntry(), log.getEntryId(log.getLastIndex()), Lineage.of(log)));
+                  shard,
+                  findRequiredEntry(),
+                  log.getEntryId(log.getLastIndex()),
+                  Lineage.of(log, raft.getCommitIndex())));
     }
   }
 
@@ -123,7 +126,8 @@ public final class RemovalCheck {
         || leader.hasCommittedEntry()
         || RecoveryGate.hasSkippedTerms(query.lastEntry().term(), raft.getTerm())) {
       boolean isSuperseded =
-          leader.hasCommittedEntry() && Lineage.of(raft.getLog()).supersedes(query.lineage());
+          leader.hasCommittedEntry()
+              && Lineage.of(raft.getLog(), raft.getCommitIndex()).supersedes(query.lineage());
       context
           .getBatch()
           .addMessage(
