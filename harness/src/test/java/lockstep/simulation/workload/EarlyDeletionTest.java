@@ -16,6 +16,7 @@ import lockstep.shard.topic.TopicLayout;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.simulation.eviction.TopicClient;
 import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

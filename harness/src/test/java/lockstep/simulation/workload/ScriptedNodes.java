@@ -47,6 +47,7 @@ import lockstep.simulation.environment.Host;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.simulation.eviction.TopicClient;
 import lockstep.transport.Address;
 import lockstep.transport.ConnectionHandler;
 import lockstep.wire.FormatVersion;

@@ -1,4 +1,4 @@
-package lockstep.simulation.workload;
+package lockstep.simulation.eviction;
 
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +18,13 @@ import lockstep.simulation.environment.SimulatedProcess;
 import lockstep.simulation.environment.SimulationFailure;
 
 /** A client for scripts, each of whose operations on a topic runs the simulation until it ends. */
-final class TopicClient {
+public final class TopicClient {
   private final Scheduler scheduler;
   private final long timeout;
   private final ClientCore core;
   private final SplittableRandom keyHashes = new SplittableRandom(1);
 
-  TopicClient(Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
+  public TopicClient(Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
     this.scheduler = scheduler;
     timeout = cluster.getProgressTimeout();
     SimulatedProcess process =
@@ -38,7 +38,7 @@ final class TopicClient {
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }
 
-  TopicName createTopic(String name, int partitionCount, long retentionMillis) {
+  public TopicName createTopic(String name, int partitionCount, long retentionMillis) {
     TopicName topic = TopicName.ofTopic(name, partitionCount);
     TopicSettings settings =
         new TopicSettings(partitionCount, retentionMillis, TopicSettings.UNLIMITED_BYTES);
@@ -46,12 +46,12 @@ final class TopicClient {
     return topic;
   }
 
-  void deleteTopic(TopicName topic) {
+  public void deleteTopic(TopicName topic) {
     runRequest(topic.toObjectName(), new TopicRequest.Delete());
   }
 
   /** Returns whether the put was accepted. */
-  boolean putValue(TopicName topic, int byteCount) {
+  public boolean putValue(TopicName topic, int byteCount) {
     ObjectName key = TopicName.createKeyName(topic.toObjectName(), keyHashes.nextLong());
     byte[] value = new byte[byteCount];
     value[0] = 1;
@@ -59,7 +59,7 @@ final class TopicClient {
   }
 
   /** Returns the count of the values that a subscription from {@code startMillis} would get. */
-  int countValues(TopicName topic, long startMillis) {
+  public int countValues(TopicName topic, long startMillis) {
     ObjectName subscription = topic.toSubscription("counter").toObjectName();
     runRequest(subscription, new TopicRequest.Subscribe(startMillis));
     Result result = runOperation(new Operation.GetStatistics(subscription));

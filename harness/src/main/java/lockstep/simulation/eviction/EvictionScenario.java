@@ -1,4 +1,4 @@
-package lockstep.simulation.workload;
+package lockstep.simulation.eviction;
 
 import static java.util.Objects.requireNonNull;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
