@@ -72,6 +72,11 @@ public final class FeedChannels {
     settleChannel(channel);
   }
 
+  /** Returns the lowest id of a buffered value, or {@link Long#MAX_VALUE}. */
+  public static long findOldestBufferedId(Channel channel) {
+    return channel.queue.findOldestId();
+  }
+
   /** Returns the lowest id of a value that is not acknowledged, or {@link Long#MAX_VALUE}. */
   public static long findLowestValueId(Channel channel) {
     long lowestId = channel.queue.findOldestId();

@@ -50,7 +50,7 @@ public final class ShardState {
   public final CutTable cuts;
   final ChannelRequests channelRequests = new ChannelRequests(channels);
   public final TopicTable topics =
-      new TopicTable(new FeedChannels(channels, channelRequests), sessions);
+      new TopicTable(new FeedChannels(channels, channelRequests), sessions, () -> version);
 
   public ShardState(int shard, int shardCount) {
     this.shard = shard;
@@ -98,6 +98,7 @@ public final class ShardState {
     access.capture(snapshot);
     if (version >= FormatVersion.VERSION_5) {
       topics.catalog.capture(snapshot);
+      topics.capturePutTimes(snapshot);
     }
 
     return snapshot;
@@ -124,6 +125,7 @@ public final class ShardState {
     access.restore(snapshot);
     if (version >= FormatVersion.VERSION_5) {
       topics.catalog.restore(snapshot);
+      topics.restorePutTimes(snapshot);
     }
   }
 }

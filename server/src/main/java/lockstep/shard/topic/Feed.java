@@ -4,16 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import lockstep.invariant.Invariants;
 import lockstep.protocol.ChannelStatistics;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
+import lockstep.shard.channel.ArrivalTimes;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.FeedChannels;
 import lockstep.storage.LostRange;
 import lockstep.storage.TopicBlock;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ public final class Feed {
   private static final int HELD_WINDOW_MULTIPLE = 4;
 
   private static final int MARKS_PER_SEGMENT = 8;
+
+  /** The values of one refill share a time, and were put within their age divided by this. */
+  private static final int AGE_PER_REFILL_SPAN = 22;
 
   /** The values from id {@code firstId} on have offsets from {@code firstOffset} on. */
   record Mark(long firstId, long firstOffset) {}
@@ -48,10 +54,12 @@ public final class Feed {
   public record Range(long segmentId, int position, int endPosition) {}
 
   final ObjectName name;
+  final PutTimes putTimes = new PutTimes();
   private final ObjectName subscriptionName;
   private final PartitionLog log;
   private final TopicLayout layout;
   private final FeedChannels channels;
+  private final IntSupplier version;
 
   /** Null while the feed is lagged: values that it needed have been deleted. */
   private @Nullable Channel window;
@@ -76,7 +84,13 @@ public final class Feed {
 
   private long unmarkedBytes;
 
-  Feed(ObjectName name, PartitionLog log, TopicLayout layout, FeedChannels channels) {
+  Feed(
+      ObjectName name,
+      PartitionLog log,
+      TopicLayout layout,
+      FeedChannels channels,
+      IntSupplier version) {
+    this.version = version;
     this.name = name;
     subscriptionName = TopicName.getSubscriptionName(name);
     this.log = log;
@@ -123,17 +137,26 @@ public final class Feed {
         window == null
             ? new ChannelStatistics(0, 0, 0, 0, 0)
             : channelTable.createStatistics(window);
+    long oldestMillis =
+        window == null || statistics.bufferedCount() == 0
+            ? getUnfedMillis()
+            : findPutMillis(FeedChannels.findOldestBufferedId(window));
     return statistics.addStatistics(
         new ChannelStatistics(
             (int) Math.min(countUnfedValues(), Integer.MAX_VALUE),
             0,
             0,
             0,
-            Math.max(0, nowMillis - getUnfedMillis())));
+            Math.max(0, nowMillis - oldestMillis)));
+  }
+
+  /** Returns when a value of the window was put at the latest, or {@link Long#MAX_VALUE}. */
+  public long findPutMillis(long valueId) {
+    return Math.min(putTimes.findMillis(valueId), getUnfedMillis());
   }
 
   /** Returns when the first value after the window was put, or {@link Long#MAX_VALUE}. */
-  public long getUnfedMillis() {
+  private long getUnfedMillis() {
     if (nextOffset < log.tailOffset) {
       return nextMillis;
     }
@@ -187,9 +210,12 @@ public final class Feed {
 
   /**
    * Returns the command that continues this feed with {@code blocks} of {@link #findNextRange}.
-   * During a seek it only skips values.
+   * During a seek it only skips values. If {@link #nextMillis} does not suit the next value, it
+   * only corrects that.
    */
-  public TopicCommand.FeedFromFile createRefill(List<TopicBlock> blocks) {
+  public TopicCommand.FeedFromFile createRefill(List<TopicBlock> blocks, long nowMillis) {
+    long maxSpanMillis =
+        Math.max(ArrivalTimes.RESOLUTION_MILLIS, (nowMillis - nextMillis) / AGE_PER_REFILL_SPAN);
     List<byte[]> values = new ArrayList<>();
     long roomBytes = countRoomBytes();
     long offset = nextOffset;
@@ -208,7 +234,8 @@ public final class Feed {
         byte[] value = block.values().get((int) index);
         if (isSeeking()
             ? millis >= seekMillis
-            : !acceptsValue(roomBytes, value, values.isEmpty())) {
+            : (Math.abs(millis - nextMillis) > maxSpanMillis
+                || !acceptsValue(roomBytes, value, values.isEmpty()))) {
           return new TopicCommand.FeedFromFile(name, values, offset, nextPosition, millis);
         } else if (!isSeeking()) {
           values.add(value);
@@ -245,7 +272,7 @@ public final class Feed {
     }
     nextOffset = firstOffset;
     for (byte[] value : refill.values()) {
-      feedValue(channel, value);
+      feedValue(channel, value, nextMillis);
     }
     position = endsSegment ? 0 : refill.nextPosition();
     nextMillis = refill.nextMillis();
@@ -270,13 +297,17 @@ public final class Feed {
       if (!acceptsValue(roomBytes, value, isRefill && nextOffset == firstOffset)) {
         break;
       }
-      feedValue(channel, value);
+      feedValue(channel, value, getUnfedMillis());
       roomBytes -= VALUE_OVERHEAD_BYTES + value.length;
     }
     channels.settleChannel(channel);
   }
 
-  private void feedValue(Channel channel, byte[] value) {
+  private void feedValue(Channel channel, byte[] value, long putMillis) {
+    if (putTimes.needsRange(putMillis) && version.getAsInt() >= FormatVersion.VERSION_5) {
+      putTimes.addRange(
+          channels.getNextId(), putMillis, () -> FeedChannels.findLowestValueId(channel));
+    }
     if (unmarkedBytes >= layout.segmentBytes() / MARKS_PER_SEGMENT) {
       marks.subList(0, findMarkIndex(channel)).clear();
       addMark();
@@ -388,6 +419,7 @@ public final class Feed {
   }
 
   void deleteWindow() {
+    putTimes.clear();
     Channel deleted = window;
     window = null;
     if (deleted != null) {

@@ -42,6 +42,12 @@ public final class TopicImporter {
                 image.layout(),
                 mapLog(image.log(), target, segmentIds),
                 image.feeds().stream().map(feed -> mapFeed(feed, channels)).toList()));
+        for (Feed feed : partition.feeds) {
+          target
+              .getOrAddFeed(feed.name)
+              .putTimes
+              .restore(feed.putTimes.createImage().mapIds(channels::mapId));
+        }
       }
     }
     return segmentIds;

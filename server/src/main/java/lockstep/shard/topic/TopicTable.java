@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntSupplier;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicSettings;
@@ -45,12 +47,14 @@ public final class TopicTable implements PutTargets {
 
   private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
   private static final Codec<DescriptorImage> DESCRIPTOR_CODEC = Codec.of(DescriptorImage.class);
+  private static final Codec<PutTimes.Image> PUT_TIMES_CODEC = Codec.of(PutTimes.Image.class);
   private static final Codec<Partition.Image> PARTITION_CODEC = Codec.of(Partition.Image.class);
 
   public final TopicCatalog catalog;
 
   final Map<ObjectName, TopicSettings> descriptors = new LinkedHashMap<>();
   private final FeedChannels channels;
+  private final IntSupplier version;
   private final Map<ObjectName, Partition> partitions = new LinkedHashMap<>();
   private final Map<ObjectName, Feed> feeds = new HashMap<>();
 
@@ -62,7 +66,8 @@ public final class TopicTable implements PutTargets {
 
   private long lastSegmentId;
 
-  public TopicTable(FeedChannels channels, SessionTable sessions) {
+  public TopicTable(FeedChannels channels, SessionTable sessions, IntSupplier version) {
+    this.version = version;
     this.channels = channels;
     catalog = new TopicCatalog(sessions);
   }
@@ -140,7 +145,7 @@ public final class TopicTable implements PutTargets {
     Feed feed = feeds.get(name);
     if (feed == null) {
       Partition partition = getPartitionOfFeed(name);
-      feed = new Feed(name, partition.log, partition.layout, channels);
+      feed = new Feed(name, partition.log, partition.layout, channels, version);
       partition.feeds.add(feed);
       feeds.put(name, feed);
     }
@@ -308,6 +313,22 @@ public final class TopicTable implements PutTargets {
       descriptors.put(image.name(), image.settings());
     }
     snapshot.readAll(PARTITION_CODEC).forEach(this::restorePartition);
+  }
+
+  /** Adds what version 5 stores of the feeds, in the order of {@link #capture}. */
+  public void capturePutTimes(SnapshotWriter snapshot) {
+    snapshot.addAll(
+        PUT_TIMES_CODEC,
+        listOrderedFeeds().stream().map(feed -> feed.putTimes.createImage()).toList());
+  }
+
+  public void restorePutTimes(SnapshotReader snapshot) throws IOException {
+    Iterator<PutTimes.Image> images = snapshot.readAll(PUT_TIMES_CODEC).iterator();
+    listOrderedFeeds().forEach(feed -> feed.putTimes.restore(images.next()));
+  }
+
+  private List<Feed> listOrderedFeeds() {
+    return partitions.values().stream().flatMap(partition -> partition.feeds.stream()).toList();
   }
 
   /** Adds the partition of {@code image}, whose windows exist. */

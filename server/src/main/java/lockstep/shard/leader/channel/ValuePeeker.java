@@ -59,11 +59,10 @@ public final class ValuePeeker {
     }
     boolean includesFiles = feed != null && peek.state() == ValueState.BUFFERED;
     long nowMillis = term.context.getTopicContext().currentTimeMillis();
-    // The values of a window were put before those that have not entered it.
-    long minAgeMillis = feed != null && includesFiles ? nowMillis - feed.getUnfedMillis() : 0;
     ValueListing.Builder listing = new ValueListing.Builder(peek.limit());
     for (OldestValues.Value value :
         OldestValues.listValues(channelTable, channel, peek.state(), peek.limit())) {
+      long minAgeMillis = feed == null ? 0 : nowMillis - feed.findPutMillis(value.id());
       listing.addEntry(
           new ValueListing.Entry(
               value.bytes(),

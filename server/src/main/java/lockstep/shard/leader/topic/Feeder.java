@@ -213,7 +213,10 @@ final class Feeder {
       queue.feeds.remove(feed.getName());
     } else {
       if (isCurrent) {
-        refillFromFile(queue, feed, feed.createRefill(blocks));
+        refillFromFile(
+            queue,
+            feed,
+            feed.createRefill(blocks, term.context.getTopicContext().currentTimeMillis()));
       }
       resumePolls(feed.getName());
       checkFeed(feed.getName());
