@@ -29,8 +29,8 @@ passes the lineages of the copies and routes that it saw, so a history that `--f
 The lineage has at most 32 ids, because every route carries it. A dropped id stops a shard that could have continued, and so does a predecessor
 of a group that format 3 forced. Both errors are on the safe side.
 
-**Limit.** Two ended waits in one group share an id if they have one link epoch and one of the 1,000 ranges, which takes a rolled-back disk. Within the group, their
-logs still tell them apart. If a full `force` then continues from one, the other becomes an unchosen file when it returns, and does not stop the shard.
+Two ended waits in one group share an id if they have one link epoch and one of the 1,000 ranges, which takes a rolled-back disk.
+A lineage therefore also has the [term id of the first commit](bugs/k620-two-forces-after-a-rollback.md) after each.
 
 ## A server that `force` gave up confirms an old disk
 

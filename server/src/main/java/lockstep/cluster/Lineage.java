@@ -32,10 +32,6 @@ public record Lineage(long groupId, List<Long> forceIds) {
 
   private static final long COMMIT_ID_PREFIX_MASK = 0xFFFF_FFFF_0000_0000L;
 
-  public static Lineage of(RaftLog log) {
-    return of(log, log.getBaseIndex());
-  }
-
   /** Returns the lineage of {@code log}, which is committed up to {@code commitIndex}. */
   public static Lineage of(RaftLog log, long commitIndex) {
     Lineage lineage =

@@ -6,7 +6,6 @@ import lockstep.admin.AdminReply.MemberStatus;
 import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.admin.AdminReply.ReplicaStatus;
 import lockstep.admin.Survivor;
-import lockstep.cluster.Lineage;
 import lockstep.cluster.Route;
 import lockstep.invariant.Invariants;
 import lockstep.peer.PeerDirectory;
@@ -457,7 +456,7 @@ final class Replica {
         log.getLastTerm(),
         log.getLastIndex(),
         log.getMembership(log.getLastIndex()),
-        Lineage.of(log));
+        recovery.getLineage());
   }
 
   /** Ends this replica, and returns its state after every entry, committed or not. */

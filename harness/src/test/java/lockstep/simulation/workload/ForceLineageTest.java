@@ -164,6 +164,29 @@ class ForceLineageTest {
     assertThat(listFiles(1 - namedNodeId, "unchosen-")).isNotEmpty();
   }
 
+  /** Both commands choose one link epoch and one range of terms. */
+  @ParameterizedTest
+  @CsvSource({"0, 11", "1, 6"})
+  void forceDoesNotReplaceAnotherEndedWaitWithTheSameTerms(int namedNodeId, long expectedCount)
+      throws IOException {
+    SimulatedDisk.Image image = servers.get(1).getDisk().captureImage();
+    endWaitAndWrite(10, 0, 1);
+    servers.get(1).getDisk().restoreImage(image, /* isInPlace= */ true);
+    endWaitAndWrite(2, 1, 2);
+    eraseDisk(2);
+    forceAndWrite(3, 1);
+    startServers(0, 2);
+
+    assertOperatorChooses(namedNodeId, expectedCount);
+  }
+
+  private void endWaitAndWrite(int writeCount, int... nodeIds) {
+    startServers(nodeIds);
+    nodes.cluster.skipAbsentVoters(/* epoch= */ 1, /* unixSeconds= */ 1000);
+    nodes.writeIncrements(0, writeCount);
+    stopServers(nodeIds);
+  }
+
   private void eraseDisk(int nodeId) {
     servers.get(nodeId).getDisk().erase();
     servers.get(nodeId).recordDamage();
