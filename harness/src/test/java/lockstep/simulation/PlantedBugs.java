@@ -547,6 +547,28 @@ final class PlantedBugs {
             "return grantedKeys.isGranted(key) ? List.of(key) : List.of();",
             "return List.of();"),
         new PlantedBug(
+            "a client deletes a partition of a newer topic",
+            "shard.leader.topic.TopicCoordinator",
+            "return isDeletion ? null : createPartitionChange(name, settings);",
+            "return isDeletion ? new PartChange.DeletePartition() : createPartitionChange(name, settings);"),
+        new PlantedBug(
+            "a client creates a partition of a deleted topic",
+            "shard.leader.topic.TopicCoordinator",
+            "return isDeletion ? new PartChange.DeletePartition() : null;",
+            "return query.request() instanceof TopicRequest.CreatePartition late"
+                + " ? new PartChange.CreatePartition(0, late.settings())"
+                + " : new PartChange.DeletePartition();"),
+        new PlantedBug(
+            "a client subscribes on only some partitions",
+            "shard.leader.topic.TopicCoordinator",
+            "if (table.findFeed(name) == null) {",
+            "if (table.findFeed(name) == null && isDeletion) {"),
+        new PlantedBug(
+            "the deletion of a partition does not wait for the claims on its keys",
+            "shard.leader.channel.ChannelChanges",
+            "return TopicName.findKind(name) == TopicName.Kind.PARTITION;",
+            "return false;"),
+        new PlantedBug(
             "a replay writes no blocks",
             "replica.state.StateLoad",
             "segments.writeReplayedBlocks(loaded.takeSealedBlocks());",

@@ -69,13 +69,15 @@ final class RecreatedTopic {
   }
 
   /** Starts one action. It can put {@code value} and its negation. */
-  void startAction(TopicActions actions, long value) {
+  void startAction(ClientContext context, TopicActions actions, long value) {
     remainingActionCount--;
     SimulatedTopic handle = handles.get(scheduler.drawBoolean(0.8) ? 0 : 1);
     int choice = scheduler.getRandom().nextInt(12);
+    // A client that has not learnt of version 5 could still reach a shard with version 4.
+    boolean mayChange = isCoordinated ? hasCoordinators(context) : unfinishedChangeCount == 0;
     if (choice == 7 && isCoordinated && createdHandles.contains(handle)) {
       sendLateStep(actions, handle);
-    } else if (choice >= 7 || (!isCoordinated && unfinishedChangeCount > 0)) {
+    } else if (choice >= 7 || !mayChange) {
       actions.putValue(handle, value, /* key= */ 0, /* isPlain= */ scheduler.drawBoolean(0.3));
     } else if (choice < 2) {
       openTopic(actions, handle, value);

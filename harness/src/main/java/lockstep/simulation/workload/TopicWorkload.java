@@ -179,7 +179,7 @@ final class TopicWorkload {
                   if (!client.context.isFinishing
                       && !client.context.isClosing
                       && actions.hasRoom()) {
-                    topic.startAction(actions, ++lastValue);
+                    topic.startAction(client.context, actions, ++lastValue);
                   }
                 });
           }
