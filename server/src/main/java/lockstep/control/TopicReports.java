@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import lockstep.cluster.NodeCapacity;
+import lockstep.cluster.NodeCapacity.ReplicaSize;
 import lockstep.cluster.Route;
 import lockstep.memory.EvictionTable.DiskLimit;
 import lockstep.peer.ClusterClock;
@@ -51,6 +53,8 @@ final class TopicReports {
         services
             .evictions()
             .setPeerOffers(peer.getNodeId(), sample.report().offers(), sample.requestedNanos());
+      } else {
+        addLimit(limits, peer.getNodeId(), inferEvictionBytes(peer));
       }
     }
     services.evictions().setDiskLimits(limits);
@@ -63,14 +67,57 @@ final class TopicReports {
             loop.nanoTime());
   }
 
+  /**
+   * A peer of version 4 says only that it is over its limit, which is then below the size of its
+   * segments. Of two sizes, the larger is not from before or after that pressure.
+   */
+  private long inferEvictionBytes(Peer peer) {
+    List<NodeCapacity> capacities = peer.getPressuredCapacities();
+    if (capacities.size() < 2) {
+      return Long.MAX_VALUE;
+    }
+    Set<Integer> shards = listShards(peer.getNodeId());
+    long maxBytes = 0;
+    for (NodeCapacity capacity : capacities) {
+      // A capacity omits the replicas that are not loaded.
+      if (!capacity.replicas().stream().map(ReplicaSize::shard).toList().containsAll(shards)) {
+        return Long.MAX_VALUE;
+      }
+      maxBytes =
+          Math.max(maxBytes, capacity.replicas().stream().mapToLong(ReplicaSize::topicBytes).sum());
+    }
+    return maxBytes - 1;
+  }
+
   private void addLimit(List<DiskLimit> limits, int nodeId, long evictionBytes) {
     if (evictionBytes != Long.MAX_VALUE) {
-      Set<Integer> shards =
-          services.routes().getRoutes().stream()
-              .filter(route -> route.membership().findMemberOnNode(nodeId) != null)
-              .map(Route::shard)
-              .collect(Collectors.toUnmodifiableSet());
-      limits.add(new DiskLimit(evictionBytes, shards));
+      Set<Integer> shards = listShards(nodeId);
+      limits.add(new DiskLimit(evictionBytes - countUnofferedBytes(shards), shards));
     }
+  }
+
+  /**
+   * Returns the size of those of {@code shards} whose leaders have version 4, and send no offer.
+   */
+  private long countUnofferedBytes(Set<Integer> shards) {
+    long byteCount = 0;
+    for (Peer peer : services.directory().getPeers()) {
+      if (peer.getTopicSample() == null) {
+        for (ReplicaSize size : peer.getCapacity().replicas()) {
+          if (shards.contains(size.shard())
+              && services.routes().getRoute(size.shard()).isLedBy(peer.getNodeId())) {
+            byteCount += size.topicBytes();
+          }
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  private Set<Integer> listShards(int nodeId) {
+    return services.routes().getRoutes().stream()
+        .filter(route -> route.membership().findMemberOnNode(nodeId) != null)
+        .map(Route::shard)
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -1,6 +1,7 @@
 package lockstep.peer;
 
 import java.util.function.LongConsumer;
+import lockstep.cluster.NodeCapacity;
 import lockstep.exchange.InboundSession;
 import lockstep.peer.ControlMessage.Ping;
 import lockstep.peer.ControlMessage.Pong;
@@ -46,6 +47,9 @@ public final class ControlSession implements InboundSession {
   public void handleFrame(WireReader frame) {
     while (frame.hasRemaining()) {
       ControlMessage message = ControlMessage.CODEC.read(frame);
+      if (message instanceof ControlMessage.Load report) {
+        recordCapacity(report.load().capacity());
+      }
       if (message instanceof Ping ping) {
         handlePing(ping);
 
@@ -54,6 +58,13 @@ public final class ControlSession implements InboundSession {
       } else {
         events.handleMessage(boot.nodeId(), message);
       }
+    }
+  }
+
+  private void recordCapacity(NodeCapacity capacity) {
+    Peer peer = directory.findPeer(boot.nodeId());
+    if (peer != null) {
+      peer.recordCapacity(capacity);
     }
   }
 

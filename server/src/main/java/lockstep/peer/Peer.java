@@ -1,6 +1,7 @@
 package lockstep.peer;
 
 import java.util.List;
+import lockstep.cluster.NodeCapacity;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
 import lockstep.transport.Address;
@@ -25,6 +26,11 @@ public final class Peer {
   private volatile @Nullable ResourcePressure pressure;
   private volatile @Nullable TopicPressure topicPressure;
   private volatile @Nullable TopicSample topicSample;
+  private volatile NodeCapacity capacity = NodeCapacity.UNKNOWN;
+
+  /** The last two capacities that have arrived since {@code topicPressure} was last null. */
+  private volatile List<NodeCapacity> pressuredCapacities = List.of();
+
   private volatile long incarnation;
   private volatile long healthySinceNanos;
   private volatile long connectionEpoch;
@@ -118,6 +124,24 @@ public final class Peer {
     topicSample = sample;
   }
 
+  /** Returns the last capacity that the peer has reported, or none if it is down. */
+  public NodeCapacity getCapacity() {
+    return isAlive ? capacity : NodeCapacity.UNKNOWN;
+  }
+
+  /** Returns up to two capacities, during and since which the peer's topics had pressure. */
+  public List<NodeCapacity> getPressuredCapacities() {
+    return isAlive ? pressuredCapacities : List.of();
+  }
+
+  void recordCapacity(NodeCapacity reported) {
+    if (getTopicPressure() != null) {
+      pressuredCapacities =
+          pressuredCapacities.isEmpty() ? List.of(reported) : List.of(capacity, reported);
+    }
+    capacity = reported;
+  }
+
   /** Returns the incarnation of the peer's data directory. Valid while the peer is alive. */
   public long getIncarnation() {
     return incarnation;
@@ -161,6 +185,9 @@ public final class Peer {
     }
     pressure = pong.pressure();
     topicPressure = pong.topicPressure();
+    if (!isAlive || topicPressure == null) {
+      pressuredCapacities = List.of();
+    }
     if (!isAlive || reachesThisNode) {
       oneWaySinceNanos = nowNanos;
     }
@@ -170,6 +197,7 @@ public final class Peer {
   }
 
   void markFailed() {
+    capacity = NodeCapacity.UNKNOWN;
     isAlive = false;
   }
 }

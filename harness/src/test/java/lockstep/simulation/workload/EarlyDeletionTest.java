@@ -111,6 +111,25 @@ class EarlyDeletionTest {
     assertThat(100.0 * 8192 * (8 + countValues(bulk)) / budgetBytes).isBetween(80.0, 85.0);
   }
 
+  /** A server of the previous release reports neither its budget nor the values of its shards. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void evictionContinuesDuringARollingUpgrade(int smallestNodeId) {
+    startWithMaxTopicSize();
+    for (SimulatedServer server : nodes.cluster.getServers()) {
+      int nodeId = server.getOptions().nodeId();
+      server.startOutage(/* isPowerLoss= */ false);
+      server.setMaxTopicBytes(nodeId == smallestNodeId ? BUDGET_BYTES : 4 * BUDGET_BYTES);
+      server.setNewestVersion(
+          nodeId == 2 ? FormatVersion.SUPPORTED.oldest() : FormatVersion.SUPPORTED.newest());
+      server.endOutage();
+    }
+    nodes.scheduler.runFor(60 * SECOND);
+    TopicName topic = createTopic("events", countValuesOf(200));
+
+    assertThat(countValues(topic)).isBetween(countValuesOf(75), countValuesOf(85));
+  }
+
   @Test
   void restartThatLoadsItsReplicasSlowlyDeletesNothing() {
     startWithSmallDisks(0);
