@@ -342,8 +342,7 @@
                the exception as :error, in place of :value and :key
     :key       the ordering key, or nil
     :age-ms    the time since the value joined the queue, or was put with a delay, as precise as
-               :oldest-age-ms of get-stats. A subscription's held and delayed values count from
-               when they were loaded into the heap
+               :oldest-age-ms of get-stats. A subscription's values count from their put
     :attempts  its deliveries so far, including a present one
     :holder    the :name of the client that holds it, or else that client's address. It is nil
                until a client without a :name has reached a new leader
