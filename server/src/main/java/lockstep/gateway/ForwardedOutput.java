@@ -38,6 +38,7 @@ final class ForwardedOutput {
   private final ForwardedClients.Host loop;
   private final int gatewayNodeId;
   private final long clientId;
+  private final int overloadBytes;
   private final ArrayDeque<Output> backlog = new ArrayDeque<>(0);
 
   /** The messages that wait for a commit or in the backlog. */
@@ -58,6 +59,7 @@ final class ForwardedOutput {
     this.loop = loop;
     this.gatewayNodeId = gatewayNodeId;
     this.clientId = clientId;
+    overloadBytes = loop.getMemory().getQueueLimits().clientOverloadBytes();
     waiting = loop.getMemory().openAccount(MemoryBudget.Use.OUTPUTS);
     unread = loop.getMemory().openAccount(MemoryBudget.Use.SOCKET_BUFFERS);
     lastProgressNanos = loop.nanoTime();
@@ -71,7 +73,7 @@ final class ForwardedOutput {
   }
 
   boolean isOverloaded() {
-    return waiting.getBytes() > QueueLimits.CLIENT_OVERLOAD_BYTES
+    return waiting.getBytes() > overloadBytes
         || (waiting.isFull() && waiting.getPool().isExhausted());
   }
 

@@ -110,15 +110,25 @@ public final class MemoryBudget {
 
   private final Map<Use, MemoryPool> pools = new EnumMap<>(Use.class);
   private final long stateCeilingBytes;
+  private final QueueLimits queueLimits;
 
   /** {@code maxStateBytes} limits {@link Use#STATE}; the others are shares of {@code heapBytes}. */
   public MemoryBudget(long heapBytes, long maxStateBytes) {
+    this(heapBytes, maxStateBytes, QueueLimits.DEFAULTS);
+  }
+
+  public MemoryBudget(long heapBytes, long maxStateBytes, QueueLimits queueLimits) {
+    this.queueLimits = queueLimits;
     stateCeilingBytes = (long) Math.max(heapBytes * 2.0 / 3, MIN_CEILING_RATIO * maxStateBytes);
     for (Use use : Use.values()) {
       pools.put(
           use,
           new MemoryPool(use == Use.STATE ? maxStateBytes : heapBytes / 100 * use.heapPercent));
     }
+  }
+
+  public QueueLimits getQueueLimits() {
+    return queueLimits;
   }
 
   @SuppressWarnings("NullAway") // Every use has a pool.

@@ -5,7 +5,6 @@ import lockstep.exchange.LoopPort;
 import lockstep.exchange.MessageKind;
 import lockstep.exchange.Outbox;
 import lockstep.gateway.ForwardedClient;
-import lockstep.memory.QueueLimits;
 import lockstep.metrics.ActivityCounters;
 import lockstep.protocol.ServerMessage;
 import lockstep.replica.wal.WalRecord;
@@ -35,6 +34,7 @@ public final class OutputBatch {
   private final LoopPort port;
   private final WriteAheadLog wal;
   private final WriteAdmission admission;
+  private final int maxUnsyncedBytes;
   private final LinkBatches linkBatches;
   private final ActivityCounters activity = new ActivityCounters();
   private final WireWriter buffer = new WireWriter();
@@ -56,6 +56,7 @@ public final class OutputBatch {
     this.port = port;
     wal = services.wal();
     admission = services.admission();
+    maxUnsyncedBytes = services.memory().getQueueLimits().maxUnsyncedBytes();
     int shardCount = services.directory().getDescriptor().shardCount();
     linkBatches = new LinkBatches(port, services.routes(), shardCount);
     lastPositions = new long[shardCount];
@@ -128,8 +129,7 @@ public final class OutputBatch {
       port.requestEndOfCycle();
     }
     hasPassedPositionLimit = false;
-    hasSyncBacklog =
-        wal.getEndPosition() - wal.getSyncedPosition() > QueueLimits.MAX_UNSYNCED_BYTES;
+    hasSyncBacklog = wal.getEndPosition() - wal.getSyncedPosition() > maxUnsyncedBytes;
   }
 
   /** Called on the thread that writes the WAL, after each sync. */

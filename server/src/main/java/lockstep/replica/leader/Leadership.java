@@ -52,9 +52,6 @@ import org.jspecify.annotations.Nullable;
  * runs it or makes it wait.
  */
 public final class Leadership implements LeaderContext {
-  /** An entry is closed early at this size, so that its replication overlaps further work. */
-  private static final int TARGET_ENTRY_BYTES = 64 * 1024;
-
   /** Time without a handled input after which link messages are dropped; senders repeat them. */
   private static final long MAX_LINK_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -63,6 +60,7 @@ public final class Leadership implements LeaderContext {
   private final LeaderRole leader;
   private final ReplicaState state;
   private final ReplicaContext context;
+  private final QueueLimits limits;
   private final ShardLeader shardLeader;
   private final OutputQueue outputs;
   private final GroupMaintenance maintenance;
@@ -99,6 +97,7 @@ public final class Leadership implements LeaderContext {
     this.leader = leader;
     this.state = state;
     this.context = context;
+    limits = context.getServices().memory().getQueueLimits();
     term = raft.getTerm();
     receipts =
         new ReceiptIssuer(
@@ -389,8 +388,7 @@ public final class Leadership implements LeaderContext {
     if (shardLeader.getEntryBytes() > 0) {
       byte[] entry = shardLeader.takeEntry();
       // Once in the WAL, an entry that no frame can carry would stop this server at every start.
-      Invariants.checkOrder(
-          "an entry's size", entry.length, "its limit", QueueLimits.MAX_REPLICATED_ENTRY_BYTES);
+      Invariants.checkOrder("an entry's size", entry.length, "its limit", limits.maxEntryBytes());
       long index = leader.propose(entry);
       state.markApplied(index);
       // A majority that accepts the entry also confirms this leader, so no round is needed.
@@ -586,7 +584,7 @@ public final class Leadership implements LeaderContext {
 
   private void finishInput() {
     lastInputNanos = nanoTime();
-    if (shardLeader.getEntryBytes() >= TARGET_ENTRY_BYTES) {
+    if (shardLeader.getEntryBytes() >= limits.targetEntryBytes()) {
       closeEntry();
     }
   }
@@ -596,7 +594,7 @@ public final class Leadership implements LeaderContext {
         || missingEntry != null
         || backupPause != null
         || cutTimer.isScheduled()
-        || outputs.getHeldBytes() > QueueLimits.MAX_HELD_BYTES
+        || outputs.getHeldBytes() > limits.maxHeldBytes()
         || context.getBatch().isLogBackedUp()
         || context.getServices().admission().admitInputs(shard) == WriteAdmission.Decision.PAUSE;
   }

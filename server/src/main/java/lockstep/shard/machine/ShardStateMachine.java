@@ -42,6 +42,10 @@ final class ShardStateMachine implements StateMachine {
     this.evaluator = evaluator;
   }
 
+  ShardState getState() {
+    return state;
+  }
+
   @Override
   public void applyEntry(long index, byte[] entry) {
     WireReader reader = new WireReader(entry);

@@ -57,4 +57,9 @@ public record ShardStateMachineFactory(ShardOptions options, Evaluator evaluator
   public static ShardStatistics computeStatistics(ShardState state) {
     return ShardStateMachine.computeStatistics(state);
   }
+
+  /** Returns the live state of {@code machine}, which such a factory has created, for reading. */
+  public static ShardState getState(StateMachine machine) {
+    return ((ShardStateMachine) machine).getState();
+  }
 }

@@ -24,14 +24,6 @@ import org.jspecify.annotations.Nullable;
  * until either side needs it, or a slow sweep reaches it.
  */
 public final class LinkTransport implements LinkTable.Listener, Retransmitter.Sender {
-  /** Outbox size at which new attempts for the link are parked. */
-  static final int MAX_OUTBOX_COMMANDS = 32_768;
-
-  static final long MAX_OUTBOX_BYTES = 64 << 20;
-
-  /** A leader holds a copy of each message until it may send it. */
-  private static final long MAX_RESENT_BYTES = 4 << 20;
-
   private static final int MAX_UNREPORTED_COMMANDS = 256;
 
   private static final long NO_GAP = -1;
@@ -132,13 +124,13 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
   public boolean isCongested(int shard) {
     Link link = getPeer(shard).link;
     return link.isRestarting()
-        || link.getOutboxSize() >= MAX_OUTBOX_COMMANDS
+        || link.getOutboxSize() >= term.limits.maxOutboxCommands()
         || isOutboxFull(shard);
   }
 
   /** Returns whether the outbox to {@code shard} has no room for further values. */
   public boolean isOutboxFull(int shard) {
-    return linkTable.getLink(shard).getOutboxBytes() >= MAX_OUTBOX_BYTES;
+    return linkTable.getLink(shard).getOutboxBytes() >= term.limits.maxOutboxBytes();
   }
 
   @Override
@@ -169,7 +161,7 @@ public final class LinkTransport implements LinkTable.Listener, Retransmitter.Se
     long sequence = peer.acknowledgedCount;
     long byteCount = 0;
     for (EncodedCommand command : peer.link.copyOutbox(sequence)) {
-      if (byteCount >= MAX_RESENT_BYTES) {
+      if (byteCount >= term.limits.maxResentBytes()) {
         repeatLastCommand(peer);
         return;
       }

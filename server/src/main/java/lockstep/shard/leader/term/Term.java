@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import lockstep.memory.QueueLimits;
 import lockstep.memory.ResourcePressure;
 import lockstep.protocol.CommitReceipt;
 import lockstep.protocol.ObjectName;
@@ -40,17 +41,13 @@ import org.jspecify.annotations.Nullable;
  * gets those that it reads from its constructor.
  */
 public final class Term {
-  /**
-   * The size from which an entry is full. It also bounds the time that one input keeps the loop.
-   */
-  private static final int MAX_ENTRY_BYTES = 4 << 20;
-
   private static final int MAX_TASKS_PER_INPUT = 1024;
 
   public final int shard;
   public final ShardMap shardMap;
   public final LeaderContext context;
   public final LeaderMemory memory;
+  public final QueueLimits limits;
   public final Timeouts timeouts;
   public final KeyTable keyTable;
   public final AccessGuard access;
@@ -73,6 +70,7 @@ public final class Term {
     this.state = state;
     this.context = context;
     this.timeouts = timeouts;
+    limits = context.getMemory().getQueueLimits();
     keyTable = context.getKeyTable();
     timers = new TimerQueue(context::nanoTime);
     shard = state.shard;
@@ -274,7 +272,7 @@ public final class Term {
       }
       if (taskCount > 0
           && (taskCount >= MAX_TASKS_PER_INPUT
-              || entry.size() >= MAX_ENTRY_BYTES
+              || entry.size() >= limits.fullEntryBytes()
               || context.isInputOverdue())) {
         scheduleContinuation();
         return;
@@ -290,7 +288,7 @@ public final class Term {
    * a topic's block, so the caller must not hold a prepared command that refers to blocks.
    */
   public void closeFullEntry() {
-    if (entry.size() >= MAX_ENTRY_BYTES) {
+    if (entry.size() >= limits.fullEntryBytes()) {
       context.closeEntry();
     }
   }

@@ -173,7 +173,7 @@ public final class CoordinatorLeader {
   private void continueAfterGrant(Attempt attempt) {
     if (!attempt.needsReservation()) {
       advanceAttempt(attempt, /* hasTurn= */ false);
-    } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
+    } else if (attempt.countRemoteBytes() > term.limits.maxRemoteBytes()) {
       abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
     } else if (!sequencer.tryRequestValues(attempt)) {
       abortAttempt(attempt, null);
@@ -215,7 +215,7 @@ public final class CoordinatorLeader {
     if (predecessor != null) {
       awaitPredecessor(attempt, sequencer.findAttempt(predecessor.getLocalAttemptId()));
       return;
-    } else if (attempt.countRemoteBytes() > Limits.MAX_TRANSACTION_BYTES) {
+    } else if (attempt.countRemoteBytes() > term.limits.maxRemoteBytes()) {
       abortAttempt(attempt, AbortReason.TOO_MANY_BYTES, null, null);
       return;
     } else if (sequencer.hasFullOutbox(attempt)) {

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import lockstep.invariant.Invariants;
-import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.collection.IdTable;
@@ -367,7 +366,7 @@ public final class Sequencer implements Retransmitter.Sender {
 
   private List<Attempt.Part> listLostParts(Attempt attempt, Retransmitter.LossDetector detector) {
     long delayNanos =
-        Math.min(attempt.countReservedBytes(), Limits.MAX_TRANSACTION_BYTES)
+        Math.min(attempt.countReservedBytes(), term.limits.maxRemoteBytes())
             / BYTES_PER_REPEAT_INTERVAL
             * term.timeouts.getRetransmissionNanos();
     List<Attempt.Part> parts = new ArrayList<>(0);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import lockstep.collection.SmallLists;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Limits;
 import lockstep.protocol.StoredObject;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.channel.ChannelTable;
@@ -52,7 +51,7 @@ public final class ClaimReader {
       objects =
           SmallLists.append(objects, isOmitted ? OMITTED : new LinkMessage.KeyState(object, false));
       totalBytes += isOmitted ? 0 : byteCount;
-      if (totalBytes > Math.min(maxValueBytes, Limits.MAX_TRANSACTION_BYTES)) {
+      if (totalBytes > Math.min(maxValueBytes, term.limits.maxRemoteBytes())) {
         return null;
       }
     }
