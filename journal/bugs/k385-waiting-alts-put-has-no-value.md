@@ -1,6 +1,6 @@
 # Open: a poll misses a waiting `alts!` put, and a later put overtakes it
 
-**Replaced in part.** An unbuffered channel now refuses a put in `alts!`. With a buffer, the delay is a [stated limit](../../docs/channels.md#alts).
+**Replaced.** An unbuffered channel refuses a put in `alts!`. With a buffer, the put now [keeps its position](../positions-of-reservations.md).
 
 Found by a model that wrote none of the code, comparing programs with core.async.
 

@@ -317,7 +317,8 @@ public sealed interface Operation {
    * request's sequence number, and ends with the session's taker epoch. Result: {@link
    * Result.Done}, {@link Result.Closed}, or without {@code canPark} {@link Result.WouldBlock}. If
    * the taker expires, a parked one can end with {@link Result.NotApplied}. An unbuffered channel
-   * refuses it with {@code FUNCTION_REJECTED}.
+   * refuses it with {@code FUNCTION_REJECTED}. From version 5, one that has parked also keeps its
+   * position: later writes and the polls of an empty channel wait until it ends.
    */
   @Tag(15)
   record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}
@@ -406,6 +407,20 @@ public sealed interface Operation {
     @Override
     public boolean canPark() {
       return true;
+    }
+  }
+
+  /**
+   * Sets how many of the session's take clauses wait without an {@link AwaitNotice} of their own.
+   * Each makes room in a dropping or sliding buffer, until the taker epoch ends. From version 5.
+   * Result: {@link Result.Done}, or {@link Result.NotApplied} until the shard has that version.
+   */
+  @Tag(221)
+  record SetQueuedClauses(ObjectName channel, int count) implements ChannelOperation {
+    public SetQueuedClauses {
+      if (count < 0) {
+        throw new IllegalArgumentException("expected count >= 0, not " + count);
+      }
     }
   }
 

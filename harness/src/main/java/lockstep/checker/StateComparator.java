@@ -45,6 +45,7 @@ final class StateComparator {
           "OrderingKeyTable.blockedValues",
           "OrderingKeyTable.peakSize",
           "ParkedRequest.number",
+          "ReservationPosition.number",
           "RecordPool.arraysByLength",
           "RecordPool.byteCount",
           "RecordPool.maxTakenLength",

@@ -3,18 +3,36 @@ package lockstep.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.wire.FormatVersion;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Requests that arrive between the two steps of a poll that timed out, or of an alts! put. */
 class ChannelOrderTest {
+  private static final Result WOULD_BLOCK = new Result.WouldBlock();
+
   private final ShardFixture fixture = new ShardFixture(1);
   private final TestClient producer = fixture.connect(0);
   private final TestClient worker = fixture.connect(0);
   private final ObjectName channel = ObjectName.of("tasks");
+
+  @BeforeEach
+  void raiseVersion() {
+    fixture.clusterVersion = FormatVersion.VERSION_5;
+    fixture.advanceTime(Duration.ofSeconds(1));
+  }
+
+  @AfterEach
+  void checkReplicas() {
+    fixture.checkReplicas();
+  }
 
   private void createChannel(ChannelBuffer.Kind kind, int size) {
     producer.call(new Operation.CreateChannel(channel, new ChannelBuffer(kind, size)));
@@ -43,29 +61,108 @@ class ChannelOrderTest {
     assertThat(redelivered.delivery().deliveryCount()).isEqualTo(2);
   }
 
-  @Test
-  void waitingAltsPutKeepsItsRoomAndIsVisibleOnceItsValueArrives() {
-    createChannel(ChannelBuffer.Kind.FIXED, 1);
-    putValue("first");
-    long reservation = parkAltsPut();
-    worker.call(new Operation.Poll(channel));
-    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(new Result.WouldBlock());
-    assertThat(worker.call(new Operation.Offer(channel, new byte[1])))
-        .isEqualTo(new Result.WouldBlock());
-    producer.call(new Operation.PutReserved(channel, reservation, "second".getBytes(UTF_8)));
-    worker.demand(channel, 1);
-    assertThat(worker.getDeliveredValues()).containsExactly("second");
+  private long putReservedValue(long reservation, String value) {
+    long sequence =
+        producer.send(new Operation.PutReserved(channel, reservation, value.getBytes(UTF_8)));
+    fixture.settle();
+    return sequence;
+  }
+
+  /** Lets a put clause wait on a full buffer of {@code size}, and returns its reservation. */
+  private long parkAltsPutOnFullChannel(int size) {
+    createChannel(ChannelBuffer.Kind.FIXED, size);
+    for (int index = 0; index < size; index++) {
+      putValue("old");
+    }
+    return parkAltsPut();
+  }
+
+  private List<String> listNewValues() {
+    return worker.getDeliveredValues().stream().filter(value -> !value.equals("old")).toList();
   }
 
   @Test
-  void laterPutThatAlsoGetsRoomPrecedesTheValueOfAnAltsPut() {
-    createChannel(ChannelBuffer.Kind.FIXED, 2);
-    putValue("first");
-    putValue("second");
-    long reservation = parkAltsPut();
+  void pollAfterATakeFindsAWaitingAltsPut() {
+    long reservation = parkAltsPutOnFullChannel(1);
+    worker.call(new Operation.Poll(channel));
+    long poll = worker.send(new Operation.Poll(channel));
+    long secondPoll = worker.send(new Operation.Poll(channel));
+    assertThat(worker.call(new Operation.Offer(channel, new byte[1]))).isEqualTo(WOULD_BLOCK);
+    putReservedValue(reservation, "alts");
+    assertThat(worker.results.get(poll))
+        .isInstanceOfSatisfying(
+            Result.Taken.class,
+            taken -> assertThat(taken.delivery().value()).asString(UTF_8).isEqualTo("alts"));
+    assertThat(worker.results.get(secondPoll)).isEqualTo(WOULD_BLOCK);
+  }
+
+  @Test
+  void laterPutFollowsAWaitingAltsPut() {
+    long reservation = parkAltsPutOnFullChannel(2);
     putValue("later");
     worker.demand(channel, 4);
-    producer.call(new Operation.PutReserved(channel, reservation, "alts".getBytes(UTF_8)));
-    assertThat(worker.getDeliveredValues()).containsExactly("first", "second", "later", "alts");
+    putReservedValue(reservation, "alts");
+    assertThat(worker.getDeliveredValues()).containsExactly("old", "old", "alts", "later");
+  }
+
+  @Test
+  void everyKindOfLaterWriteFollowsAWaitingAltsPut() {
+    long reservation = parkAltsPutOnFullChannel(2);
+    worker.demand(channel, 10);
+    long offer = worker.send(new Operation.Offer(channel, "offer".getBytes(UTF_8)));
+    long probe = worker.send(new Operation.Reserve(channel, false));
+    worker.transact(
+        List.of(), List.of(), List.of(channel), run -> run.put(channel, "transaction") + "");
+    fixture.settle();
+    assertThat(listNewValues()).isEmpty();
+    putReservedValue(reservation, "alts");
+    assertThat(List.of(offer, probe)).map(worker.results::get).containsOnly(new Result.Done());
+    worker.call(new Operation.PutReserved(channel, probe, "probe".getBytes(UTF_8)));
+    assertThat(listNewValues()).containsExactly("alts", "offer", "probe", "transaction");
+  }
+
+  @Test
+  void waitingAltsPutsGetRoomTogetherAndKeepTheirOrderThroughAFailover() {
+    long first = parkAltsPutOnFullChannel(2);
+    long second = parkAltsPut();
+    worker.demand(channel, 4);
+    assertThat(producer.results).containsKeys(first, second);
+    putReservedValue(second, "second");
+    fixture.checkReplicas();
+    fixture.failOver(0);
+    producer.reconnect();
+    worker.reconnect();
+    putReservedValue(first, "first");
+    assertThat(listNewValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void clauseThatLosesReleasesThePollsAndPutsBehindIt() {
+    long reservation = parkAltsPutOnFullChannel(1);
+    putValue("later");
+    worker.call(new Operation.Poll(channel));
+    long poll = worker.send(new Operation.Poll(channel));
+    producer.call(new Operation.CancelReservation(channel, reservation));
+    assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
+  }
+
+  @Test
+  void clauseOfAFailedClientDelaysOthersOnlyUntilItsTakerExpires() {
+    parkAltsPutOnFullChannel(1);
+    worker.demand(channel, 2);
+    producer.connection.close();
+    worker.put(channel, "later");
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(listNewValues()).containsExactly("later");
+  }
+
+  /** The poll may hold the lock of the call whose put clause has the reservation. */
+  @Test
+  void pollThatAnswersANoticeDoesNotWaitForAnAltsPut() {
+    parkAltsPutOnFullChannel(1);
+    assertThat(producer.call(new Operation.AwaitNotice(channel)))
+        .isInstanceOf(Result.Notified.class);
+    worker.call(new Operation.Poll(channel));
+    assertThat(producer.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
   }
 }

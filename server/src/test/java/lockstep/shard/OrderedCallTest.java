@@ -89,6 +89,21 @@ class OrderedCallTest {
   }
 
   @Test
+  void newLeaderHoldsTheCallsBehindARequestForAClassThatWasLost() {
+    client.connection.losesOutput = true;
+    long refused = sendInOrder(run -> run.requestClass());
+    long successor = appendInOrder("b", false);
+    fixture.settle();
+    fixture.failOver(0);
+    client.reconnect();
+    fixture.settle();
+    assertThat(client.results).containsOnlyKeys(refused);
+    client.abandon(successor);
+    fixture.settle();
+    assertThat(fixture.readValue(key)).isEmpty();
+  }
+
+  @Test
   void heldCallsThatTheirClientDoesNotAbandonRunAfterOneDetach() {
     fixture.reconnectsDetachedClients = true;
     for (int index = 0; index < 100; index++) {

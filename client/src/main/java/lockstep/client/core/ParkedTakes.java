@@ -16,12 +16,14 @@ import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.wire.FormatVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The take clauses of one session that wait on one channel. Each has a request for a notice, so
- * that the shard knows how many takers wait. A notice lets the oldest clause poll; one that no
- * clause can use at once goes back to the shard, for another client.
+ * The take clauses of one session that wait on one channel. The shard knows how many wait: up to
+ * 256 have a request for a notice, and from version 5 it gets the count of the others. A notice
+ * lets the oldest clause poll; one that no clause can use at once goes back to the shard, for
+ * another client.
  */
 final class ParkedTakes {
   /** A loop calls {@code alts!} again soon, so an unused request lasts one or two such periods. */
@@ -43,6 +45,13 @@ final class ParkedTakes {
   /** The lowest count of requests without a clause since the last sweep. */
   private int minUnusedCount;
 
+  /** The last count of clauses without a request that was submitted. */
+  private int queuedCount;
+
+  /** Whether the shard may have lost that count. */
+  private boolean isQueuedCountStale;
+
+  private boolean isCountUpdateScheduled;
   private boolean wasUsedSinceSweep;
   private boolean isSweepScheduled;
 
@@ -72,6 +81,7 @@ final class ParkedTakes {
     List<TakeClause> failedClauses = List.copyOf(clauses);
     clauses.clear();
     failedClauses.forEach(clause -> clause.failCall(failure));
+    submitQueuedCount();
   }
 
   /** Ends the requests and this object's use, unless a clause waits. */
@@ -79,6 +89,7 @@ final class ParkedTakes {
     if (clauses.isEmpty()) {
       takers.removeParkedTakes(this);
       cancelRequests(requests.size());
+      submitQueuedCount();
     }
   }
 
@@ -88,11 +99,56 @@ final class ParkedTakes {
       requests.add(notice);
       notice.request = takers.channels.submitInternal(new Operation.AwaitNotice(channel), notice);
     }
+    if (!isCountUpdateScheduled && isQueuedCountOutdated()) {
+      isCountUpdateScheduled = true;
+      takers.scheduler.loop.execute(
+          () -> {
+            isCountUpdateScheduled = false;
+            submitQueuedCount();
+          });
+    }
     minUnusedCount = Math.min(minUnusedCount, countUnusedRequests());
     if (!isSweepScheduled && (clauses.isEmpty() || countUnusedRequests() > 0)) {
       isSweepScheduled = true;
       takers.scheduler.loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepRequests);
     }
+  }
+
+  /** Only dropping and sliding buffers need the count, and a subscription has neither. */
+  private int countQueuedClauses() {
+    if (takers.clusterVersion.getAsInt() < FormatVersion.VERSION_5 || channel.isTopicName()) {
+      return 0;
+    }
+    int submittedCount = requests.size() - takers.channels.countAwaitsWithoutCredit(channel);
+    return Math.max(clauses.size() - submittedCount, 0);
+  }
+
+  private boolean isQueuedCountOutdated() {
+    return countQueuedClauses() != queuedCount || (isQueuedCountStale && queuedCount > 0);
+  }
+
+  /** Follows the requests that replace a part of the count, so that no room is lost meanwhile. */
+  private void submitQueuedCount() {
+    if (!isQueuedCountOutdated() || session.isClosing()) {
+      return;
+    }
+    queuedCount = countQueuedClauses();
+    isQueuedCountStale = false;
+    session.submitInternal(
+        new Operation.SetQueuedClauses(channel, queuedCount),
+        ClientScheduler.NEVER,
+        new ResultHandler() {
+          @Override
+          public void handleResult(Result result) {}
+
+          /** The session has ended, or the shard has yet to adopt the cluster's version. */
+          @Override
+          public void handleFailure(RequestFailure failure) {
+            isQueuedCountStale = true;
+            takers.scheduler.loop.schedule(
+                SWEEP_INTERVAL_NANOS, ParkedTakes.this::submitQueuedCount);
+          }
+        });
   }
 
   private int countUnusedRequests() {
@@ -148,6 +204,7 @@ final class ParkedTakes {
     @Override
     public void handleResult(Result result) {
       requests.remove(this);
+      isQueuedCountStale |= !(result instanceof Result.Notified);
       wasEmpty = result instanceof Result.Notified notified && !notified.hasMoreValues();
       if (result instanceof Result.Closed
           || (result instanceof Result.Failed failed && failed.kind() == FailureKind.NOT_FOUND)) {
@@ -165,6 +222,7 @@ final class ParkedTakes {
     @Override
     public void handleFailure(RequestFailure failure) {
       if (requests.remove(this)) {
+        isQueuedCountStale = true;
         adjustRequests();
       }
     }

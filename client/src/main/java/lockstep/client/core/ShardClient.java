@@ -107,6 +107,10 @@ final class ShardClient implements ClientSession.Transport {
     this.random = random;
   }
 
+  int getClusterVersion() {
+    return pool.getClusterVersion();
+  }
+
   ShardSession getSession() {
     if (session == null) {
       session = new ShardSession(this, commands, random);

@@ -28,7 +28,13 @@ final class ShardSession implements ClientSession.Listener, ChannelQueues.Demand
     this.shard = shard;
     requests = new ClientSession(shard.index, shard, this, commands, random);
     channels = new ChannelQueues(requests, commands, this, () -> shard.onFirstQueue.accept(this));
-    takers = new Takers(requests, channels, commands.scheduler, commands.budget.deliveries);
+    takers =
+        new Takers(
+            requests,
+            channels,
+            commands.scheduler,
+            commands.budget.deliveries,
+            shard::getClusterVersion);
     watches = new WatchSubscriptions(requests, commands.scheduler, commands.budget);
   }
 

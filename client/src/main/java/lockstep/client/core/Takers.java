@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import lockstep.client.channel.queue.ChannelQueues;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.client.session.ClientScheduler;
@@ -31,6 +32,7 @@ final class Takers {
   final ChannelQueues channels;
   final ClientMemoryBudget.Share memory;
   final ClientScheduler scheduler;
+  final IntSupplier clusterVersion;
   private final Map<ObjectName, TakeQueue> queues = new LinkedHashMap<>();
   private final Map<ObjectName, ParkedTakes> parkedTakes = new LinkedHashMap<>();
 
@@ -55,7 +57,9 @@ final class Takers {
       ClientSession session,
       ChannelQueues channels,
       ClientScheduler scheduler,
-      ClientMemoryBudget.Share memory) {
+      ClientMemoryBudget.Share memory,
+      IntSupplier clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.memory = memory;
     this.session = session;
     this.channels = channels;
@@ -164,6 +168,7 @@ final class Takers {
         && !(other instanceof Operation.Settlement
             || other instanceof Operation.Poll
             || other instanceof Operation.AwaitNotice
+            || other instanceof Operation.SetQueuedClauses
             || other instanceof Operation.ReduceNotices)) {
       // It must not see a clause that has lost as a taker.
       ParkedTakes parked = parkedTakes.get(other.channel());

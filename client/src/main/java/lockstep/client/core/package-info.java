@@ -46,7 +46,7 @@
  *       Nack} that uses no attempt. {@code CancelDemand} precedes that if more values may follow.
  *   <li>A take in {@code alts!} sends {@link Poll}, which only checks for a value if it precedes
  *       the turn of its clause. Between polls it waits with {@code AwaitNotice} ({@link
- *       TakeClause}).
+ *       TakeClause}). {@code SetQueuedClauses} counts the clauses beyond 256.
  *   <li>{@code held?} sends {@code CheckDelivery}. A client also checks each channel's oldest
  *       delivery when their memory has doubled or is full, to forget those of deleted channels.
  *   <li>{@code ack!} or {@code held?} in a transaction uses the deliveries that {@code Transact}

@@ -19,6 +19,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
 import lockstep.protocol.ServerMessage;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -255,6 +256,24 @@ class SelectionTest {
     var unused = client.close();
     cluster.advanceMillis(0);
     assertThat(handler.events).containsExactly(UNAVAILABLE);
+  }
+
+  @Test
+  void shardLearnsTheCountOfClausesThatHaveNoRequest() {
+    leader.send(new ServerMessage.ClusterVersion(FormatVersion.VERSION_5));
+    parkTake(handler);
+    for (int count = 1; count < 1000; count++) {
+      startCall(Mode.UNORDERED, createTake(EVENTS, handler));
+    }
+    List<ClientMessage.Request> requests = leader.drainRequests();
+    assertThat(requests.get(requests.size() - 1).operation())
+        .isEqualTo(new Operation.SetQueuedClauses(EVENTS, 744));
+    leader.reply(requests.get(0).sequence(), NOTICE);
+    assertThat(leader.drainOperations())
+        .containsSubsequence(AWAIT_NOTICE, new Operation.SetQueuedClauses(EVENTS, 743));
+    leader.send(new ServerMessage.SessionExpired(0, SESSION_ID));
+    leader.acceptAttach(SESSION_ID + 1, 1);
+    assertThat(leader.drainOperations()).contains(new Operation.SetQueuedClauses(EVENTS, 743));
   }
 
   @Test

@@ -81,6 +81,12 @@ public final class ChannelRequests {
       endNotices(channel, session, Math.max(reduction.count(), 0));
       return DONE;
 
+    } else if (operation instanceof Operation.SetQueuedClauses clauses) {
+      table
+          .getTaker(session.getId())
+          .subscribe(channel)
+          .setQueuedClauseCount(Math.min(clauses.count(), Limits.MAX_HELD_DELIVERIES));
+      return DONE;
     } else if (operation instanceof Operation.AwaitNotice) {
       return parkRequest(channel, session, sequence, operation);
     } else if (operation instanceof Operation.Offer offer) {
@@ -183,6 +189,10 @@ public final class ChannelRequests {
   }
 
   private static boolean canAdmitWrite(Channel channel) {
+    return channel.reservationOrder.isEmpty() && canReserveRoom(channel);
+  }
+
+  private static boolean canReserveRoom(Channel channel) {
     return channel.parkedWrites.isEmpty() && channel.hasRoom(/* isReservation= */ false);
   }
 
@@ -197,7 +207,8 @@ public final class ChannelRequests {
       table.appendValue(channel, offer.value());
       return DONE;
     }
-    return channel.queue.isUnbuffered() && channel.countFreeAwaits() > 0
+    return (channel.queue.isUnbuffered() && channel.countFreeAwaits() > 0)
+            || channel.hasRoomBehindReservations()
         ? parkRequest(channel, session, sequence, offer)
         : WOULD_BLOCK;
   }
@@ -210,10 +221,16 @@ public final class ChannelRequests {
           ChannelBuffer.describeUnbufferedRefusal(channel.name, "a put in alts!"));
     } else if (channel.isClosed) {
       return CLOSED;
-    } else if (!canAdmitWrite(channel)) {
-      return reserve.canPark() ? parkRequest(channel, session, sequence, reserve) : WOULD_BLOCK;
+    } else if (!canReserveRoom(channel)) {
+      return reserve.canPark() || channel.hasRoomBehindReservations()
+          ? parkRequest(channel, session, sequence, reserve)
+          : WOULD_BLOCK;
     }
     table.getTaker(session.getId()).subscribe(channel).addReservation(sequence);
+    if (!channel.reservationOrder.isEmpty()) {
+      channel.reservationOrder.addReservation(
+          session.getId(), sequence, ++channel.lastParkedNumber);
+    }
     return DONE;
   }
 

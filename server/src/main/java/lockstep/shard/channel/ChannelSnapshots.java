@@ -61,6 +61,14 @@ public final class ChannelSnapshots {
   private record RequestImage(
       long sessionId, long sequence, Operation.ChannelOperation operation) {}
 
+  private record QueuedClausesImage(long sessionId, int count) {}
+
+  private record ClausesImage(
+      ObjectName channel,
+      List<ReservationOrder.ReservationId> reservations,
+      List<QueuedClausesImage> queuedClauses) {}
+
+  private static final Codec<ClausesImage> CLAUSES_CODEC = Codec.of(ClausesImage.class);
   private static final Codec<Long> ID_CODEC = Codec.of(Long.class);
   private static final Codec<ChannelImage> CHANNEL_CODEC = Codec.of(ChannelImage.class);
   private static final Codec<ProgressImage> PROGRESS_CODEC = Codec.of(ProgressImage.class);
@@ -165,6 +173,42 @@ public final class ChannelSnapshots {
     snapshot.addAll(REQUEST_CODEC, requests);
     QueueSnapshots.captureBlockedValuesAndCounts(channel.queue, snapshot);
     snapshot.add(PROGRESS_CODEC, new ProgressImage(channel.queue.hasDueValue, channel.wasDrained));
+  }
+
+  /** Adds the fields of version 5. */
+  public static void captureClauses(ChannelTable table, SnapshotWriter snapshot) {
+    snapshot.addAll(
+        CLAUSES_CODEC,
+        table.channels.values().stream()
+            .filter(channel -> !channel.reservationOrder.isEmpty() || channel.queuedClauseCount > 0)
+            .map(ChannelSnapshots::createClausesImage)
+            .toList());
+  }
+
+  private static ClausesImage createClausesImage(Channel channel) {
+    return new ClausesImage(
+        channel.name,
+        channel.reservationOrder.listReservations(),
+        channel.subscriptions.values().stream()
+            .filter(subscription -> subscription.getQueuedClauseCount() > 0)
+            .map(own -> new QueuedClausesImage(own.taker.sessionId, own.getQueuedClauseCount()))
+            .sorted(Comparator.comparingLong(QueuedClausesImage::sessionId))
+            .toList());
+  }
+
+  /** Reads what {@link #captureClauses} wrote, after {@link #restore}. */
+  public static void restoreClauses(ChannelTable table, SnapshotReader snapshot)
+      throws IOException {
+    for (ClausesImage image : snapshot.readAll(CLAUSES_CODEC)) {
+      Channel channel = table.getChannel(image.channel());
+      channel.reservationOrder.restoreReservations(image.reservations());
+      for (QueuedClausesImage clauses : image.queuedClauses()) {
+        table
+            .getTaker(clauses.sessionId())
+            .subscribe(channel)
+            .setQueuedClauseCount(clauses.count());
+      }
+    }
   }
 
   /** Fills the empty {@code table}, whose sessions have been restored. */

@@ -77,8 +77,8 @@ final class ParkedRequest implements PendingRequest {
   }
 
   private void updateCounts(int delta) {
+    channel.parkedOfferCount += isOffer() ? delta : 0;
     if (hasValue()) {
-      channel.parkedOfferCount += isOffer() ? delta : 0;
       channel.parkedPutCount += delta;
       channel.parkedValueBytes += (long) delta * operation.getPayloadBytes();
     } else if (isAwait()) {
@@ -86,12 +86,14 @@ final class ParkedRequest implements PendingRequest {
     }
   }
 
+  /** Returns whether this is a write that does not wait for room. */
   boolean isOffer() {
-    return operation instanceof Operation.Offer;
+    return operation instanceof Operation.Offer
+        || (operation instanceof Operation.Reserve reserve && !reserve.canPark());
   }
 
   boolean hasValue() {
-    return operation.isPut() || isOffer();
+    return operation.isPut() || operation instanceof Operation.Offer;
   }
 
   /** Returns the values that this request puts. */

@@ -48,6 +48,9 @@ final class Subscription {
   /** The polls that the session was asked to make, and has not made. */
   private int noticeCount;
 
+  /** See {@link Operation.SetQueuedClauses}. */
+  private int queuedClauseCount;
+
   private boolean isIdleHolder;
 
   Subscription(Taker taker, Channel channel) {
@@ -70,7 +73,11 @@ final class Subscription {
   }
 
   boolean hasExpirableState() {
-    return demand > 0 || noticeCount > 0 || deliveryCount > 0 || !reservations.isEmpty();
+    return demand > 0
+        || noticeCount > 0
+        || deliveryCount > 0
+        || queuedClauseCount > 0
+        || !reservations.isEmpty();
   }
 
   /** Returns window {@code windowId}; the caller must set the size of a new one. */
@@ -94,6 +101,16 @@ final class Subscription {
 
   void addAwaitCount(int delta) {
     awaitCount += delta;
+    updateRegistration();
+  }
+
+  int getQueuedClauseCount() {
+    return queuedClauseCount;
+  }
+
+  void setQueuedClauseCount(int count) {
+    channel.queuedClauseCount += (long) count - queuedClauseCount;
+    queuedClauseCount = count;
     updateRegistration();
   }
 
@@ -179,6 +196,7 @@ final class Subscription {
     if (!reservations.remove(sequence)) {
       return false;
     }
+    channel.reservationOrder.removeReservation(taker.sessionId, sequence);
     channel.sessionReservationCount--;
     channel.closingReservationCount -= sequence == CLOSING_RESERVATION ? 1 : 0;
 

@@ -269,6 +269,8 @@ final class RequestAdmission {
       if (resendResult(state, sequence) instanceof Result.Watching watching
           && operation instanceof Operation.Watch watch) {
         watches.startWatch(session, watch.name(), watching.version());
+      } else if (operation instanceof Operation.Transact transact) {
+        origin.recordResult(session, sequence, transact);
       }
       return true;
     }

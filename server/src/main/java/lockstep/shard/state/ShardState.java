@@ -36,7 +36,7 @@ public final class ShardState {
 
   public final SessionTable sessions = new SessionTable();
   public final BundleStore bundles = new BundleStore();
-  public final ChannelTable channels = new ChannelTable(sessions);
+  public final ChannelTable channels = new ChannelTable(sessions, () -> version);
   public final WatchTable watches = new WatchTable();
   public final ObjectTable objects = new ObjectTable(bundles, watches);
   public final AccessTable access = new AccessTable(objects);
@@ -98,6 +98,7 @@ public final class ShardState {
     access.capture(snapshot);
     if (version >= FormatVersion.VERSION_5) {
       topics.catalog.capture(snapshot);
+      ChannelSnapshots.captureClauses(channels, snapshot);
       topics.capturePutTimes(snapshot);
     }
 
@@ -125,6 +126,7 @@ public final class ShardState {
     access.restore(snapshot);
     if (version >= FormatVersion.VERSION_5) {
       topics.catalog.restore(snapshot);
+      ChannelSnapshots.restoreClauses(channels, snapshot);
       topics.restorePutTimes(snapshot);
     }
   }

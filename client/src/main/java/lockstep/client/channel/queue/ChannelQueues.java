@@ -188,6 +188,10 @@ public final class ChannelQueues {
     }
   }
 
+  public int countAwaitsWithoutCredit(ObjectName channel) {
+    return awaits.countRequests(channel);
+  }
+
   /** Fails the waits for a value that have no credit. */
   public void failQueuedAwaits(RequestFailure failure) {
     awaits.listRequests().forEach(request -> request.failUnsent(failure));

@@ -31,6 +31,11 @@ final class CreditLanes {
     queue.submitRequests();
   }
 
+  int countRequests(ObjectName channel) {
+    LaneQueue queue = queues.get(channel);
+    return queue == null ? 0 : queue.requests.size();
+  }
+
   boolean hasRequests() {
     return queues.values().stream().anyMatch(queue -> !queue.requests.isEmpty());
   }

@@ -57,6 +57,7 @@ final class RequiredPermissions {
         Operation.Poll.class,
         Operation.AwaitNotice.class,
         Operation.ReduceNotices.class,
+        Operation.SetQueuedClauses.class,
         Operation.CheckDelivery.class,
         Operation.StartAttempt.class,
         Operation.GetAttemptNumber.class,

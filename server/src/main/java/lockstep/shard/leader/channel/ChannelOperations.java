@@ -43,6 +43,7 @@ public final class ChannelOperations implements ChannelListener {
   private final TopicLeader topics;
   private final TopicBarrier topicBarrier;
   private final ValuePeeker peeker;
+  private final ReservationWaits reservationWaits;
 
   public ChannelOperations(
       Term term,
@@ -57,6 +58,7 @@ public final class ChannelOperations implements ChannelListener {
       TopicBarrier topicBarrier,
       ValuePeeker peeker) {
     this.peeker = peeker;
+    reservationWaits = new ReservationWaits(term, channelTable);
     this.topics = topics;
     this.topicBarrier = topicBarrier;
     this.term = term;
@@ -156,6 +158,16 @@ public final class ChannelOperations implements ChannelListener {
           channelChanges.deferOperation(
               session.getId(), operation, createRetry(session, sequence, operation));
     }
+    if (waiter == null && ReservationWaits.canDefer(operation)) {
+      waiter =
+          reservationWaits.deferOperation(
+              session.getId(),
+              operation,
+              () -> {
+                session.stopRequest(sequence);
+                applyOperation(session, sequence, operation);
+              });
+    }
     if (waiter == null) {
       applyOperation(session, sequence, operation);
     } else {
@@ -197,6 +209,9 @@ public final class ChannelOperations implements ChannelListener {
       return;
     } else if (operation instanceof Operation.PeekValues peek) {
       peekValues(session, sequence, peek);
+      return;
+    } else if (operation instanceof Operation.SetQueuedClauses && !channelTable.tracksClauses()) {
+      term.rejectRequest(sessionId, sequence, new Result.NotApplied());
       return;
     } else if (operation instanceof Operation.GetAttemptNumber query) {
       term.rejectRequest(sessionId, sequence, readAttemptNumber(sessionId, query.delivery()));
@@ -316,6 +331,7 @@ public final class ChannelOperations implements ChannelListener {
   @Override
   public void onSettled(Channel channel) {
     probeResponder.answerWaitingProbes(channel);
+    reservationWaits.handleSettled(channel);
     topics.handleSettled(channel);
   }
 }
