@@ -15,11 +15,15 @@ so they are harmless when late, and still repair what version 4 or `force` has l
 | Delayed messages | An update names the receiver's term, and must be the newest from its shard | Tombstones, which grow without a bound. The outbox, whose commands cannot wait for claims without blocking the decisions that end them |
 | The coordinator of a subscription | Partition 0, which a client of 0.4 already asks | The descriptor. Forwarding the request there would need a second mechanism to run it exactly once |
 | A refused creation | All partitions are reserved first | Undoing it. An old handle could put on a partition that is then removed |
-| A partition of another generation | It keeps its values, and takes the new generation and settings | Replacing it. A deletion ends only after all partitions have gone, so one survives only if `force` lost its descriptor, and replacing would lose the values of healthy shards |
+| A partition of another generation | It keeps its values, and takes the new generation and the larger of each limit | Replacing it. A deletion ends only after all partitions have gone, so one survives only if `force` lost its descriptor, and replacing would lose the values of healthy shards |
 | What the generation does | It keeps a delayed change of a subscription from the next topic of that name | Putting it in handles. Stored handles and those of 0.4 have none, and a channel's handle also names its successor |
 | Repairs | Only in the direction that a client asks for | Copying the coordinator's whole state. After `force`, that would delete subscriptions on healthy shards |
 
-A wrong guess: that the descriptor needed a flag for a complete creation (K663). A descriptor without an unfinished change is complete.
+Two wrong guesses lost values after `force`, and a tester (a model) found both. A partition first took its descriptor's settings, so an opening without options
+cut the retention on healthy shards once the descriptor was lost. And a forced coordinator resumed a deletion that had long ended. It now drops its unfinished deletions.
+
+Another wrong guess: that a client's version holds for the shards. One learnt of version 5 first, which the simulator found, so it now sends `AwaitCoordinator`.
+And that the descriptor needed a flag for a complete creation (K663). A descriptor without an unfinished change is complete.
 
 ## Costs
 
@@ -28,6 +32,7 @@ A wrong guess: that the descriptor needed a flag for a complete creation (K663).
 
 ## What remains
 
-- Version 4 has no coordinator, so overlapping calls can still disagree until `finalize`. So can a call in the moment in which the shards raise their version.
+- Version 4 has no coordinator, so overlapping calls can still disagree until `finalize`. So can a call of a client that has not learnt of version 5, until the shards have it.
 - A topic that version 4 left incomplete gets its missing partitions at its next opening, even above the limit of 1,024. That gives a handle with which to delete it.
+- A descriptor that replaces a lost one has the settings of its opening, and the surviving partitions can retain more than it says.
 - `seek!` still moves the partitions one by one.

@@ -425,14 +425,52 @@ class TopicLifecycleTest {
     StateMachine empty = fixture.shards.get(shard).copyCommittedState();
     openAndSubscribe();
     putOnEachPartition("value");
-    fixture.shards.get(shard).forceState(empty, 1);
-    fixture.failOver(shard);
-    waitForRetransmission();
+    forceShard(shard, empty);
 
     openAndSubscribe();
 
     assertThat(countValues(FEEDS))
         .isEqualTo(IntStream.range(0, SHARD_COUNT).mapToObj(i -> i == shard ? 0 : 1).toList());
+  }
+
+  private void forceShard(int shard, StateMachine survivor) {
+    fixture.shards.get(shard).forceState(survivor, 1);
+    fixture.failOver(shard);
+    waitForRetransmission();
+  }
+
+  @Test
+  void aDescriptorThatReplacesALostOneShortensNoRetention() {
+    finalizeUpgrade();
+    StateMachine empty = fixture.shards.get(DESCRIPTOR_SHARD).copyCommittedState();
+    openTopic(TOPIC, SETTINGS);
+    putOnEachPartition("value");
+    forceShard(DESCRIPTOR_SHARD, empty);
+
+    openTopic(TOPIC, new TopicSettings(SHARD_COUNT, 0, TopicSettings.UNLIMITED_BYTES));
+    waitForRetransmission();
+
+    callEach(FEEDS, SUBSCRIBE);
+    assertThat(countValues(FEEDS).get(OTHER_SHARD)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aForcedCoordinatorRepeatsNoOldDeletion(boolean isTopic) {
+    finalizeUpgrade();
+    openAndSubscribe();
+    ObjectName coordinator = isTopic ? DESCRIPTOR : FEEDS.get(0);
+    int shard = coordinator.getShard(SHARD_COUNT);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.UpdatePart);
+    assertThat(call(coordinator, isTopic ? DELETE_TOPIC : DELETE)).isNull();
+    StateMachine stale = fixture.shards.get(shard).copyCommittedState();
+    fixture.releaseMessages();
+    openAndSubscribe();
+    putOnEachPartition("value");
+
+    forceShard(shard, stale);
+
+    assertThat(countValues(FEEDS).get(OTHER_SHARD)).isEqualTo(1);
   }
 
   @Test

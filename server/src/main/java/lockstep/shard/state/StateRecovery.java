@@ -29,6 +29,7 @@ public final class StateRecovery {
   /** Continues {@code state}, which may lack committed entries, in the unused {@code epoch}. */
   public static void startEpoch(ShardState state, int epoch) {
     closeSessions(state);
+    state.topics.catalog.dropDeletions();
     restartLinks(state, epoch);
   }
 

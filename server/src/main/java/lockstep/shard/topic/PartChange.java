@@ -14,8 +14,8 @@ public sealed interface PartChange {
   record ReleasePartition() implements PartChange {}
 
   /**
-   * Creates a partition. One that exists keeps its values and takes {@code generation} and {@code
-   * settings}, because a forced recovery may have lost only its descriptor.
+   * Creates a partition. One that exists keeps its values and takes {@code generation} and those
+   * {@code settings} that retain more, because a forced recovery may have lost only its descriptor.
    */
   @Tag(2)
   record CreatePartition(long generation, TopicSettings settings) implements PartChange {}

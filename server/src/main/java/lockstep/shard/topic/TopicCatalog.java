@@ -86,6 +86,19 @@ public final class TopicCatalog {
     }
   }
 
+  /**
+   * Forgets the unfinished deletions of a state that lacks committed entries. Each may have ended
+   * in those, and would now delete a successor on the other shards.
+   */
+  public void dropDeletions() {
+    changes
+        .values()
+        .removeIf(
+            change ->
+                change.step() instanceof PartChange.DeletePartition
+                    || change.step() instanceof PartChange.DeleteFeed);
+  }
+
   private @Nullable Session findRequester(TopicChange change, PendingRequest expectedState) {
     Session session = sessions.findSession(change.sessionId());
     return session != null && expectedState.equals(session.findPendingRequest(change.sequence()))

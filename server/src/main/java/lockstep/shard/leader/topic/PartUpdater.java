@@ -8,6 +8,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
+import lockstep.protocol.TopicSettings;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.term.Term;
@@ -166,18 +167,19 @@ final class PartUpdater {
     } else if (change instanceof PartChange.ReleasePartition && catalog.isReserved(part)) {
       return new TopicCommand.ReleasePartition(part);
     } else if (change instanceof PartChange.CreatePartition creation) {
+      TopicSettings settings =
+          partition == null
+              ? creation.settings()
+              : selectLargerLimits(creation.settings(), partition.getSettings());
       boolean isCurrent =
           partition != null
               && hasGeneration(part, creation.generation())
-              && partition.getSettings().equals(creation.settings())
+              && partition.getSettings().equals(settings)
               && !catalog.isReserved(part);
       return isCurrent
           ? null
           : new TopicCommand.SetPartition(
-              part,
-              creation.generation(),
-              creation.settings(),
-              layout.derivePartitionLayout(creation.settings()));
+              part, creation.generation(), settings, layout.derivePartitionLayout(settings));
     } else if (change instanceof PartChange.CreateFeed creation) {
       return hasGeneration(partitionName, creation.generation()) && !hasFeed
           ? new TopicCommand.Seek(part, creation.startMillis())
@@ -188,6 +190,14 @@ final class PartUpdater {
             ? hasGeneration(partitionName, deletion.generation()) && hasFeed
             : change instanceof PartChange.DeletePartition && partition != null;
     return isDeletion ? new TopicCommand.Delete(part) : null;
+  }
+
+  /** Either the descriptor or the partition may be the stale one, so neither deletes values. */
+  private static TopicSettings selectLargerLimits(TopicSettings first, TopicSettings second) {
+    return new TopicSettings(
+        first.partitionCount(),
+        Math.max(first.retentionMillis(), second.retentionMillis()),
+        Math.max(first.maxBytes(), second.maxBytes()));
   }
 
   private boolean hasGeneration(ObjectName partition, long generation) {
