@@ -68,4 +68,20 @@ class DuePutTest {
     assertThat(worker.getDeliveredValues()).isEqualTo(values);
     fixture.checkReplicas();
   }
+
+  @Test
+  void putsWithOrderingKeysTakeNoMoreHeapWhenTheyBecomeDue() {
+    ObjectName channel = createChannel("reminders", Kind.FIXED, 1000);
+    IntStream.range(0, 100).forEach(index -> producer.put(channel, "value", 1000, "key " + index));
+    fixture.checkReplicas();
+    long admittedBytes = fixture.shards.get(0).getStatistics().estimateHeapBytes();
+    fixture.advanceTime(Duration.ofMillis(500));
+    fixture.checkReplicas();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(fixture.shards.get(0).getStatistics().estimateHeapBytes()).isEqualTo(admittedBytes);
+    worker.demand(channel, 100);
+    assertThat(worker.deliveries).hasSize(100);
+    fixture.checkReplicas();
+  }
 }

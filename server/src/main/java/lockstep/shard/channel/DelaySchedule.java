@@ -71,6 +71,7 @@ public final class DelaySchedule {
   public void addUnstartedPut(ValueQueue queue, long id, byte[] value) {
     unstartedPuts.add(new UnstartedPut(queue, id, value));
     queue.unstartedPutCount++;
+    queue.orderingKeys.reserveKey(value);
     queue.byteCount += value.length;
   }
 
@@ -84,6 +85,7 @@ public final class DelaySchedule {
     for (UnstartedPut put : unstartedPuts) {
       long dueMillis = computeDueMillis(Envelope.parse(put.value).delayMillis());
       put.queue.unstartedPutCount--;
+      put.queue.orderingKeys.releaseKey(put.value);
       boolean hadDueValue = put.queue.hasDueValue;
       addPut(put.queue, new DelayedValue(dueMillis, put.id, 0, 0, put.value));
       if (put.queue.hasDueValue && !hadDueValue) {
@@ -96,6 +98,7 @@ public final class DelaySchedule {
 
   void addPut(ValueQueue queue, DelayedValue put) {
     queue.delayedPuts.add(put);
+    queue.orderingKeys.reserveKey(put.value());
     countValue(queue, put);
   }
 
@@ -106,6 +109,7 @@ public final class DelaySchedule {
       return null;
     }
     queue.delayedPuts.remove();
+    queue.orderingKeys.releaseKey(first.value());
     queue.byteCount -= first.value().length;
     valueCount--;
     return first.value();

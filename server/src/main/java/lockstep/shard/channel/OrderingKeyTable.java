@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import lockstep.protocol.Envelope;
 import lockstep.protocol.ObjectName;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * retry like any other value, and its successors are <i>blocked</i> here until it is gone. Each
  * operation takes amortized constant time.
  */
-final class OrderingKeyTable {
+public final class OrderingKeyTable {
   private static final int KEY_OVERHEAD_BYTES = 88;
   private static final int BLOCKED_VALUE_OVERHEAD_BYTES = 40;
   private static final int MIN_SHRINKING_SIZE = 1024;
@@ -73,6 +74,11 @@ final class OrderingKeyTable {
   private long keyBytes;
   private int peakSize;
 
+  /** The heap that the keys of the delayed puts will take once those are due. */
+  private long reservedBytes;
+
+  OrderingKeyTable() {}
+
   boolean isEmpty() {
     return keys.isEmpty();
   }
@@ -107,8 +113,25 @@ final class OrderingKeyTable {
   /** Returns the heap that the keys add to that of the same values without keys. */
   long estimateHeapBytes() {
     return keyBytes
+        + reservedBytes
         + (long) KEY_OVERHEAD_BYTES * keys.size()
         + (long) BLOCKED_VALUE_OVERHEAD_BYTES * blockedValues.size();
+  }
+
+  /** Returns the most heap that the key of {@code value} adds to a table; 0 if it has none. */
+  public static int estimateKeyBytes(byte[] value) {
+    byte[] key = Envelope.parse(value).orderingKey();
+    return key == null ? 0 : KEY_OVERHEAD_BYTES + key.length;
+  }
+
+  /** Counts the key of delayed put {@code value}, because nothing can refuse it once it is due. */
+  void reserveKey(byte[] value) {
+    reservedBytes += estimateKeyBytes(value);
+  }
+
+  /** Reverses {@link #reserveKey}. */
+  void releaseKey(byte[] value) {
+    reservedBytes -= estimateKeyBytes(value);
   }
 
   /** Adds an absent key, for its first value. */
