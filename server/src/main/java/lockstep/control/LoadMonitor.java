@@ -64,6 +64,7 @@ final class LoadMonitor {
     tickNanos = services.timeouts().getControlTickNanos();
     IntStream.range(0, directory.getDescriptor().shardCount())
         .forEach(shard -> shardLoads.add(new ShardLoad(shard, 0, List.of())));
+    resources.setPeerCapacities(this::getCapacitiesByNode);
   }
 
   NodeLoad getLoad(int nodeId) {

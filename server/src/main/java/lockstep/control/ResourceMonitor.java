@@ -1,11 +1,11 @@
 package lockstep.control;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import lockstep.cluster.CapacityTracker;
 import lockstep.cluster.NodeCapacity;
 import lockstep.cluster.NodeCapacity.ReplicaSize;
@@ -55,6 +55,7 @@ public final class ResourceMonitor {
   private ResourceLevel diskLevel = ResourceLevel.NORMAL;
   private ResourceLevel heapLevel = ResourceLevel.NORMAL;
   private long lastSyncedPosition;
+  private Supplier<Map<Integer, NodeCapacity>> peerCapacities = Map::of;
 
   ResourceMonitor(ShardLoops loops, NodeServices services) {
     this.loops = loops;
@@ -71,6 +72,11 @@ public final class ResourceMonitor {
   public static long computeWorkingBytes(long maxSnapshotBytes, NodeOptions options) {
     return CapacityTracker.MAX_CONCURRENT_CHECKPOINTS * maxSnapshotBytes
         + MIN_WAL_SEGMENT_COUNT * options.walSegmentBytes();
+  }
+
+  /** Sets the source of the last reports of the live nodes, by node id. */
+  void setPeerCapacities(Supplier<Map<Integer, NodeCapacity>> source) {
+    peerCapacities = source;
   }
 
   NodeCapacity getCapacity() {
@@ -217,23 +223,12 @@ public final class ResourceMonitor {
     return pressures;
   }
 
-  /** Returns the shards without which the state is below its ceiling. Large followers go first. */
   private List<Integer> findExcessShards() {
-    List<ReplicaSize> sizes = new ArrayList<>(getCapacity().replicas());
-    List<Route> routes = services.routes().getRoutes();
-    int nodeId = services.directory().getOwnNodeId();
-    sizes.sort(
-        Comparator.comparing((ReplicaSize size) -> !routes.get(size.shard()).isLedBy(nodeId))
-            .thenComparingLong(ReplicaSize::heapBytes));
-    List<Integer> shards = new ArrayList<>();
-    long freeBytes = services.memory().getStateCeilingBytes();
-    for (ReplicaSize size : sizes) {
-      if (size.heapBytes() > freeBytes) {
-        shards.add(size.shard());
-      } else {
-        freeBytes -= size.heapBytes();
-      }
-    }
-    return shards;
+    return new UnloadPlanner(
+            services.directory().getOwnNodeId(),
+            services.directory().getDescriptor().replicaCount(),
+            getCapacity(),
+            peerCapacities.get())
+        .findExcessShards(services.routes().getRoutes());
   }
 }

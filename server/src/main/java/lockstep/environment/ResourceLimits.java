@@ -37,6 +37,11 @@ public record ResourceLimits(
 
   /** Returns whether {@code stateHeapBytes} also exceeds the slack above {@link #maxStateBytes}. */
   public boolean isStateCritical(long stateHeapBytes) {
+    return isStateCritical(stateHeapBytes, maxStateBytes);
+  }
+
+  /** The same for a node whose limit is {@code maxStateBytes}. */
+  public static boolean isStateCritical(long stateHeapBytes, long maxStateBytes) {
     return stateHeapBytes - maxStateBytes > maxStateBytes / 4;
   }
 

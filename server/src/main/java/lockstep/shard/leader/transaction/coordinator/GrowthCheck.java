@@ -4,12 +4,14 @@ import java.util.Map;
 import lockstep.evaluation.Evaluation;
 import lockstep.memory.ResourcePressure;
 import lockstep.memory.TopicPressure;
+import lockstep.protocol.DeliveryId;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.protocol.TopicName;
 import lockstep.shard.ShardStatistics;
+import lockstep.shard.channel.OrderingKeyTable;
 import lockstep.shard.expiry.ExpiryTable;
 import lockstep.shard.leader.access.QuotaGuard;
 import lockstep.shard.leader.term.Failures;
@@ -23,12 +25,36 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under pressure, the writes and puts on the affected shards must add less than the
  * transaction's acknowledgements free on such shards, with 256 bytes to spare for each. A channel
- * value counts as its size plus 256 bytes. At the critical level nothing is to spare, and a channel
- * value counts as its size plus 64 bytes.
+ * value counts as its size plus 256 bytes. The shards at the critical level must also balance among
+ * themselves, with nothing to spare, and by the estimate of their heap.
  */
 final class GrowthCheck {
   /** Growth allowed per acknowledged delivery, so that workers can drain a backlog. */
   private static final int BYTES_PER_ACKNOWLEDGEMENT = 256;
+
+  /** The net growth of one transaction on some shards that are under pressure. */
+  private static final class Balance {
+    long growthBytes;
+    private @Nullable ResourcePressure cause;
+    private int causeShard;
+
+    /** Counts a put or a write that stores something on {@code shard}. */
+    void recordCause(ResourcePressure pressure, int shard) {
+      if (cause == null || cause.resource() != ResourcePressure.Resource.DISK) {
+        cause = pressure;
+        causeShard = shard;
+      }
+    }
+
+    Result.@Nullable Failed findRefusal() {
+      // A value of the same size takes no more heap, but it does lengthen the log on disk.
+      return cause != null
+              && (growthBytes > 0
+                  || (growthBytes == 0 && cause.resource() == ResourcePressure.Resource.DISK))
+          ? Failures.createPressureFailure(cause, causeShard)
+          : null;
+    }
+  }
 
   private GrowthCheck() {}
 
@@ -48,30 +74,33 @@ final class GrowthCheck {
     if (pressures.isEmpty() || refusal != null) {
       return refusal;
     }
-    long growthBytes = 0;
-    // How much less than the estimate of the heap this counts, so that workers can drain a backlog.
-    long allowanceBytes = 0;
-    boolean isCritical = false;
+    Balance total = new Balance();
+    Balance critical = new Balance();
     for (int index : completed.acknowledgedDeliveries()) {
-      growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
-      allowanceBytes += BYTES_PER_ACKNOWLEDGEMENT;
-      int shard = view.getChannelOwner(view.getDeliveries().get(index).channel());
-      if (pressures.containsKey(shard)) {
-        growthBytes -= LeaderMemory.BYTES_PER_VALUE + view.getDeliveryBytes(index);
-        allowanceBytes += LeaderMemory.BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
+      total.growthBytes -= BYTES_PER_ACKNOWLEDGEMENT;
+      DeliveryId delivery = view.getDeliveries().get(index);
+      ResourcePressure pressure = pressures.get(view.getChannelOwner(delivery.channel()));
+      if (pressure != null && freesValue(delivery)) {
+        total.growthBytes -= LeaderMemory.BYTES_PER_VALUE + view.getDeliveryBytes(index);
+        if (pressure.isCritical()) {
+          critical.growthBytes -=
+              ShardStatistics.VALUE_OVERHEAD_BYTES + view.getDeliveryBytes(index);
+        }
       }
     }
-    ResourcePressure cause = null;
-    int causeShard = 0;
     for (Evaluation.Put put : completed.puts()) {
       int shard = view.getChannelOwner(put.channel());
       ResourcePressure pressure = pressures.get(shard);
       if (pressure != null) {
-        growthBytes += LeaderMemory.BYTES_PER_VALUE + put.value().length;
-        allowanceBytes -= LeaderMemory.BYTES_PER_VALUE - ShardStatistics.VALUE_OVERHEAD_BYTES;
-        isCritical |= pressure.isCritical();
-        cause = pressure;
-        causeShard = shard;
+        total.growthBytes += LeaderMemory.BYTES_PER_VALUE + put.value().length;
+        total.recordCause(pressure, shard);
+        if (pressure.isCritical()) {
+          critical.growthBytes +=
+              ShardStatistics.VALUE_OVERHEAD_BYTES
+                  + put.value().length
+                  + OrderingKeyTable.estimateKeyBytes(put.value());
+          critical.recordCause(pressure, shard);
+        }
       }
     }
     for (Evaluation.Write write : completed.writes()) {
@@ -80,28 +109,37 @@ final class GrowthCheck {
       int shard = pressures.containsKey(home) ? home : view.getOwner(write.name());
       ResourcePressure pressure = pressures.get(shard);
       if (pressure != null) {
-        growthBytes +=
-            countBytes(write.name(), write.object())
-                + countTtlBytes(view, write)
-                - countBytes(write.name(), view.getObject(write.name()));
-        isCritical |= pressure.isCritical();
-        if (write.object() != null && view.getObject(write.name()) == null) {
-          allowanceBytes += ShardStatistics.OBJECT_OVERHEAD_BYTES;
-        }
-        if (write.object() != null
-            && (cause == null || cause.resource() != ResourcePressure.Resource.DISK)) {
-          cause = pressure;
-          causeShard = shard;
+        countWrite(total, write, view, pressure, shard);
+        if (pressure.isCritical()) {
+          countWrite(critical, write, view, pressure, shard);
+          if (write.object() != null && view.getObject(write.name()) == null) {
+            critical.growthBytes += ShardStatistics.OBJECT_OVERHEAD_BYTES;
+          }
         }
       }
     }
-    growthBytes += isCritical ? allowanceBytes : 0;
-    // A value of the same size takes no more heap, but it does lengthen the log on disk.
-    return cause != null
-            && (growthBytes > 0
-                || (growthBytes == 0 && cause.resource() == ResourcePressure.Resource.DISK))
-        ? Failures.createPressureFailure(cause, causeShard)
-        : null;
+    Result.Failed criticalRefusal = critical.findRefusal();
+    return criticalRefusal != null ? criticalRefusal : total.findRefusal();
+  }
+
+  private static void countWrite(
+      Balance balance,
+      Evaluation.Write write,
+      TransactionView view,
+      ResourcePressure pressure,
+      int shard) {
+    balance.growthBytes +=
+        countBytes(write.name(), write.object())
+            + countTtlBytes(view, write)
+            - countBytes(write.name(), view.getObject(write.name()));
+    if (write.object() != null) {
+      balance.recordCause(pressure, shard);
+    }
+  }
+
+  /** A promise keeps its value. So does a topic, whose next value then refills the window. */
+  private static boolean freesValue(DeliveryId delivery) {
+    return !delivery.isPromised() && !delivery.channel().isTopicName();
   }
 
   private static Result.@Nullable Failed findTopicRefusal(
@@ -150,9 +188,9 @@ final class GrowthCheck {
     }
     for (int position = 0; position < completed.acknowledgedDeliveries().size(); position++) {
       int index = completed.acknowledgedDeliveries().get(position);
-      ObjectName channel = view.getDeliveries().get(index).channel();
-      // The value of a topic stays for its other subscriptions.
-      boolean freesValue = !channel.isTopicName() && quotas.isNearlyFull(channel);
+      DeliveryId delivery = view.getDeliveries().get(index);
+      ObjectName channel = delivery.channel();
+      boolean freesValue = freesValue(delivery) && quotas.isNearlyFull(channel);
       quotas.addGrowth(
           channel,
           -ShardStatistics.VALUE_OVERHEAD_BYTES - (freesValue ? view.getDeliveryBytes(index) : 0));
