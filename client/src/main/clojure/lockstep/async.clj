@@ -10,10 +10,10 @@
   - A client starts its operations on one channel in the order of their calls. So a put, also in a
     transaction, follows the client's earlier puts and takes. That matters for a full dropping or
     sliding buffer, in which an earlier take makes room.
-  - A later operation can pass a transaction or an alts! that has not returned, and a transaction can
-    pass such a poll!. A transaction that captures channels of several clients follows the
-    operations of only one. Any operation can pass a take whose value would not fit in the client's
-    memory budget.
+  - A later operation can pass a transaction that has not returned, or an alts! that does not wait
+    yet. A transaction can pass a poll! that has not returned. A transaction that captures channels of
+    several clients follows the operations of only one. Any operation can pass a take whose value
+    would not fit in the client's memory budget.
   - Puts beyond 7,168 or 8 MiB on one shard wait in the client, as do puts that a shortage of disk or
     heap refuses. Later operations wait for them, until a round trip has shown that they have no
     room. Then takes, poll!, get-stats, peek-values and set-buffer! pass them. offer! returns nil, or
@@ -49,7 +49,7 @@
   - A waiting take clause makes room for one value in a dropping or sliding buffer, but reserves no
     particular value. So it can get a later value than the one that woke it.
   - The value of a waiting put clause reaches the channel one round trip after there is room for it.
-    Meanwhile poll! can return nil, and a later put that also gets room comes first.
+    Later puts, and a poll! that would find no value, wait for it.
   - On an unbuffered channel, a put clause throws :lockstep/function-rejected. An offer! that meets
     a waiting take clause waits until that has won, lost or failed. Other clients can see a take
     clause as waiting for 20 ms after it has lost.
