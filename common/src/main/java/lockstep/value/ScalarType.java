@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.charset.Charset;
 import java.sql.Time;
 import java.sql.Timestamp;
@@ -38,6 +39,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import lockstep.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** The encodings of the types that hold no other values and have no tag of their own. */
 @SuppressWarnings("JavaUtilDate")
@@ -109,7 +111,7 @@ final class ScalarType<T> {
               reader ->
                   Pattern.compile(
                       checkPatternLength(reader.readString()), reader.getInput().readVarInt())),
-          asText(URI.class, URI::create),
+          new ScalarType<>(URI.class, ScalarType::writeUri, ScalarType::readUri),
           asText(MathContext.class, MathContext::new),
           new ScalarType<>(
               Locale.class,
@@ -255,6 +257,12 @@ final class ScalarType<T> {
   }
 
   private static void writeRatio(ValueOutput output, Ratio value) {
+    if (value.denominator.signum() <= 0) {
+      throw new UnencodableValueException(
+          "cannot encode the ratio "
+              + value
+              + ": its denominator is not positive; create it with /");
+    }
     writeInteger(output, value.numerator);
     writeInteger(output, value.denominator);
   }
@@ -294,6 +302,33 @@ final class ScalarType<T> {
             .withPrefix(reader.readString())
             .withSuffix(reader.readString());
     return reader.getInput().readByte() == 0 ? format : format.withUpperCase();
+  }
+
+  /** {@code relativize}, {@code resolve} and {@code normalize} build a URI without parsing it. */
+  private static void writeUri(ValueOutput output, URI uri) {
+    String text = uri.toString();
+    if (!uri.equals(tryParseUri(text))) {
+      throw new UnencodableValueException(
+          "cannot encode the URI "
+              + text
+              + ": its text does not parse to an equal URI; store its path as a string");
+    }
+    output.writeString(text);
+  }
+
+  /** Release 0.4 could write a relative path whose first segment has a colon. */
+  private static URI readUri(ScalarInput reader) {
+    String text = reader.readString();
+    URI uri = tryParseUri(text);
+    return uri != null ? uri : URI.create("./" + text);
+  }
+
+  private static @Nullable URI tryParseUri(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException e) {
+      return null;
+    }
   }
 
   private static void writeLocale(ValueOutput output, Locale locale) {

@@ -340,3 +340,14 @@
           _ (Arrays/fill (.bytes previous) marker)
           encoded (.bytes (.encodeChange server-codec {:data (change initial)} previous))]
       (is (< (count (remove #(== marker %) encoded)) 2000)))))
+
+(deftest value-that-would-not-decode-is-refused
+  (let [relativize #(.relativize (java.net.URI. "/scans/") (java.net.URI. (str "/scans/" %)))]
+    (doseq [value [(relativize "2026-01-01T10:00") (relativize "scan:1")
+                   (clojure.lang.Ratio. (biginteger 1) (biginteger -2))]]
+      (is (thrown? UnencodableValueException (encode-value value))))
+    (is (= (relativize "day/10:00") (.decode client-codec (encode-value (relativize "day/10:00")))))))
+
+(deftest stored-relative-uri-with-a-colon-is-readable
+  (let [bytes (byte-array (replace {(byte \_) (byte \:)} (vec (encode-value (java.net.URI. "10_00")))))]
+    (is (= (java.net.URI. "./10:00") (.decode client-codec bytes)))))
