@@ -21,7 +21,9 @@
   - Each of the two values that `swap-vals!` returns can have 4 MiB.
   - An infinite lazy sequence in a value throws `:lockstep/limit-exceeded`. One that throws aborts the
     operation.
-  - In a transaction, an atom's validator runs at each operation, and its watches get one event.
+  - In a transaction, an atom's validator runs at each operation, and its watches get one event. It
+    runs again at the commit if the value was modified in place. A failed operation undoes such changes,
+    until the transaction has written 1 MiB to that atom.
   - `type` and printing ignore the `:type` metadata of a handle.
 
   Watches
@@ -33,8 +35,10 @@
   Validators and stored comparators
   - A validator keeps the Var values, dynamic bindings, specs, log levels, time zone and locale from
     when it was set. Its taps and log entries go to the client that writes.
-  - A validator from release 0.3 or earlier uses the time zone and locale of each writer, and such a
-    comparator those of the process that runs it.
+  - A validator from release 0.3 or earlier uses the time zone and locale of the server. A search with
+    such a comparator is refused if its keys are not in order with the defaults of the searching process.
+  - A Java record or enum whose class was not stored with them runs the writer's methods, on copies.
+    A method of such a Clojure record is refused, until they are stored again with its class loaded.
   - One that a shipped function creates must be a `fn`, or come from `comp`, `comparator`,
     `complement`, `constantly`, `every-pred`, `fnil`, `juxt`, `memoize`, `partial` or `some-fn`.
   - A client runs the comparator of a sorted collection that it reads in a sandbox of its own.
@@ -156,6 +160,11 @@
   (check-option-keys options [:validator :meta :ttl-ms :min-history :max-history])
   [initial-value (:validator options) (:meta options) (some-> (:ttl-ms options) convert-ttl .toMillis)])
 
+(defn- get-open-arguments
+  "The arguments of a creation that returns its handle, also through `resolve-outcome`."
+  [initial-value options]
+  (conj (get-create-arguments initial-value options) true))
+
 (defn create!
   "Creates the atom or ref of `handle` unless it exists, and returns whether it was absent. Takes
   the options of `atom`."
@@ -179,7 +188,7 @@
    (.atom ^Store client name))
   ([client name initial-value & {:as options}]
    (doto (atom client name)
-     (execute Procedure/CREATE (get-create-arguments initial-value options)))))
+     (execute Procedure/CREATE (get-open-arguments initial-value options)))))
 
 (defn ref
   "Returns a handle to the ref `name`, which only `lockstep.core/dosync` can write. The arguments
@@ -189,7 +198,7 @@
    (.ref ^Store client name))
   ([client name initial-value & {:as options}]
    (doto (ref client name)
-     (execute Procedure/CREATE (get-create-arguments initial-value options)))))
+     (execute Procedure/CREATE (get-open-arguments initial-value options)))))
 
 (defn delete!
   "Removes an atom, a ref or a channel, and returns nil. Its watches end, and later operations on it
@@ -357,9 +366,7 @@
   (.getValueAsync handle))
 
 (defn- create-async [handle initial-value options]
-  (.thenApply (execute-async handle Procedure/CREATE (get-create-arguments initial-value options))
-              (reify java.util.function.Function
-                (apply [_ _] handle))))
+  (execute-async handle Procedure/CREATE (get-open-arguments initial-value options)))
 
 (defn atom-async
   "As `atom`, but returns a `CompletableFuture` of the handle."

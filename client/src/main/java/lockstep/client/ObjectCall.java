@@ -168,6 +168,7 @@ final class ObjectCall implements ResultHandler, CallRepeater {
         Calls.decodeResult(runtime, captured.settableVars(), outputBindingFrame, result);
     return switch (procedure) {
       case RESET, RESET_METADATA -> arguments[0];
+      case CREATE -> arguments.length > 4 ? target : returned;
       default -> returned;
     };
   }

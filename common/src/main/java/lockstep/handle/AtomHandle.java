@@ -56,7 +56,11 @@ public final class AtomHandle<T extends @Nullable Object> implements ReferenceHa
 
   /** As {@link #update}, but returns the previous value. */
   public T getAndUpdate(UpdateFunction<T> function) {
-    return Handles.castValue(executeForValues(Procedure.SWAP_VALUES, function).nth(0));
+    try {
+      return Handles.castValue(executeForValues(Procedure.SWAP_VALUES, function).nth(0));
+    } catch (LockstepException e) {
+      throw e.mapResult(values -> RT.nth(values, 0));
+    }
   }
 
   @Override

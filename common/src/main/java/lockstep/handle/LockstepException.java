@@ -3,6 +3,7 @@ package lockstep.handle;
 import clojure.lang.ExceptionInfo;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
+import java.util.function.UnaryOperator;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.Result;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,11 @@ public class LockstepException extends ExceptionInfo {
 
   public ErrorType getType() {
     return type;
+  }
+
+  /** Returns this exception for a method that returns what {@code mapper} makes of its result. */
+  protected LockstepException mapResult(UnaryOperator<@Nullable Object> mapper) {
+    return this;
   }
 
   /** Returns the exception for a failure of any kind but {@link FailureKind#THROWN}. */

@@ -28,7 +28,8 @@ public enum Procedure {
 
   /**
    * Arguments: initial value, validator, metadata and optionally that of {@link #SET_TTL}. Returns
-   * whether the object was absent.
+   * whether the object was absent. After a fifth argument, which servers ignore, a client returns
+   * the target instead.
    */
   CREATE,
 

@@ -129,3 +129,16 @@
       (finally (.releaseReplies *gate*)))
     (with-open [_ (lsa/consume channel #(deliver second-run %) options)]
       (is (= 2 (await-value second-run))))))
+
+(deftest resolved-object-operations-return-their-usual-results
+  (let [atom-name (create-name)
+        ^lockstep.handle.AtomHandle parcels (ls/atom *short-timeout-client* atom-name)
+        clear (reify lockstep.handle.UpdateFunction (apply [_ _] []))]
+    (doto ^lockstep.handle.AtomHandle (ls/atom *client* atom-name nil)
+      (.getAndUpdate clear)
+      (reset! [:first :second]))
+    (retry-on-timeout #(deref parcels))
+    (is (= parcels (resolve-late-reply #(ls/atom *short-timeout-client* atom-name 0))))
+    (is (= parcels (resolve-late-reply #(deref (ls/atom-async *short-timeout-client* atom-name 0)))))
+    (is (false? (resolve-late-reply #(ls/create! parcels 0))))
+    (is (= [:first :second] (resolve-late-reply #(.getAndUpdate parcels clear))))))

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import lockstep.handle.ErrorType;
 import lockstep.handle.LockstepException;
 import lockstep.protocol.Result;
@@ -50,6 +51,20 @@ public final class OutcomeUnknownException extends LockstepException {
     this.timeoutNanos = 0;
     this.resolution = null;
     this.decoder = result -> result;
+  }
+
+  private OutcomeUnknownException(
+      OutcomeUnknownException original, UnaryOperator<@Nullable Object> mapper) {
+    super(ErrorType.OUTCOME_UNKNOWN, String.valueOf(original.getMessage()), original.getCause());
+    this.subject = original.subject;
+    this.timeoutNanos = original.timeoutNanos;
+    this.resolution = original.resolution;
+    this.decoder = result -> mapper.apply(original.decoder.apply(result));
+  }
+
+  @Override
+  protected LockstepException mapResult(UnaryOperator<@Nullable Object> mapper) {
+    return new OutcomeUnknownException(this, mapper);
   }
 
   /**
