@@ -87,6 +87,7 @@ final class BundleBuilder implements Reachability.Listener {
   private long dataBytes;
   private final Set<String> keywordNamespaces = new HashSet<>();
   private @Nullable Var specRegistry;
+  private boolean keepsExtensionOrder;
 
   /** Checks the records that unhinted interop may use. With null, none of them is shipped. */
   private @Nullable CodeVerifier guessVerifier;
@@ -101,6 +102,10 @@ final class BundleBuilder implements Reachability.Listener {
   CapturedBundle buildBundle(List<Object> callRoots, CodeVerifier verifier) {
     guessVerifier = verifier;
     return assembleBundle(callRoots, verifier);
+  }
+
+  Set<Class<?>> getReachedClasses() {
+    return reachability.classes.keySet();
   }
 
   /** A record that cannot be shipped fails only the calls that do use its members. */
@@ -120,6 +125,8 @@ final class BundleBuilder implements Reachability.Listener {
   }
 
   private CapturedBundle assembleBundle(List<Object> callRoots, CodeVerifier verifier) {
+    keepsExtensionOrder =
+        callRoots.stream().anyMatch(new RequestedClass(MissingClassError.EXTENSION_ORDER)::equals);
     callRoots.forEach(this::addDefinition);
     queue.runAll();
     if (specRegistry != null) {
@@ -263,9 +270,14 @@ final class BundleBuilder implements Reachability.Listener {
     } else if (definition instanceof RequestedClass requested) {
       // Defining or redefining a record changes this list, and so invalidates the bundle.
       var unused = listRecordClasses();
-      Class<?> type = shippableClassFinder.apply(requested.name());
+      String[] names = requested.name().split(MissingClassError.METHOD_SEPARATOR, 2);
+      Class<?> type = shippableClassFinder.apply(names[0]);
       if (type != null && !BuiltIns.isBuiltInClass(type)) {
-        addDefinition(type);
+        if (names.length == 1) {
+          addDefinition(type);
+        } else if (acceptsGuessedRecord(type, Set.of(names[1]))) {
+          reachability.reachCalledName(names[1]);
+        }
       }
       return new Bundle.RequestedClassDefinition(requested.name());
     } else if (definition instanceof RecordLayouts layouts) {
@@ -301,7 +313,7 @@ final class BundleBuilder implements Reachability.Listener {
     }
     Object shippedRoot =
         root instanceof IPersistentMap map && DispatchTables.isProtocol(map)
-            ? DispatchTables.trimProtocol(map, null)
+            ? DispatchTables.trimProtocol(map, null, keepsExtensionOrder)
             : root;
     return new Bundle.VarDefinition(
         var.ns == null ? "" : var.toSymbol().toString(),
@@ -631,7 +643,7 @@ final class BundleBuilder implements Reachability.Listener {
       String methodName = Compiler.munge(cache.methodk.getName());
       reachability.reachCalledName(methodName);
       output.writeByte(CodeTags.PROTOCOL_METHOD);
-      writeValue(DispatchTables.trimProtocol(cache.protocol, cache.methodk));
+      writeValue(DispatchTables.trimProtocol(cache.protocol, cache.methodk, keepsExtensionOrder));
       output.writeString(String.valueOf(cache.protocol.valAt(Keyword.intern("var"))));
       writeValue(cache.sym.withMeta(null));
       writeValue(RT.booleanCast(cache.protocol.valAt(Keyword.intern("extend-via-metadata"))));

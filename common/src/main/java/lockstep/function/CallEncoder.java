@@ -14,10 +14,12 @@ import clojure.lang.Symbol;
 import clojure.lang.Var;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -318,11 +320,16 @@ public final class CallEncoder {
   private CapturedBundle getBundle(List<Object> roots, @Nullable CapturedBundle earlier) {
     CapturedBundle bundle = bundles.get(roots);
     if (bundle == null || !bundle.isCurrent() || (earlier != null && !earlier.isCurrent())) {
-      BundleBuilder builder = new BundleBuilder(codeResolver, this::findShippableClass);
-      if (earlier != null) {
-        builder.adoptRoots(earlier);
-      }
-      bundle = builder.buildBundle(roots, verifier);
+      // The initializer of a newly reached class may change what the build has already captured.
+      Set<Class<?>> reachedClasses = new HashSet<>();
+      BundleBuilder builder;
+      do {
+        builder = new BundleBuilder(codeResolver, this::findShippableClass);
+        if (earlier != null) {
+          builder.adoptRoots(earlier);
+        }
+        bundle = builder.buildBundle(roots, verifier);
+      } while (reachedClasses.addAll(builder.getReachedClasses()) && !bundle.areAssumptionsValid());
       cacheBundle(List.copyOf(roots), bundle);
     }
     return bundle;

@@ -4,8 +4,10 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.Keyword;
 import clojure.lang.PersistentArrayMap;
 import clojure.lang.PersistentHashMap;
+import clojure.lang.PersistentHashSet;
 import clojure.lang.RT;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,10 +30,23 @@ final class DispatchTables {
         && RT.get(value, METHOD_BUILDERS_KEY) != null;
   }
 
-  /** Keeps what dispatch on {@code methodKey} needs, or what {@code satisfies?} needs if null. */
-  static IPersistentMap trimProtocol(IPersistentMap protocol, @Nullable Keyword methodKey) {
+  /**
+   * Keeps what dispatch on {@code methodKey} needs, or what {@code satisfies?} needs if null.
+   *
+   * @param keepsOrder whether the extensions have the order in which this process tries interfaces.
+   *     That is the order of a hash set of classes, so such a bundle can differ between processes.
+   */
+  static IPersistentMap trimProtocol(
+      IPersistentMap protocol, @Nullable Keyword methodKey, boolean keepsOrder) {
+    List<Map.Entry<?, ?>> entries = sortEntries(protocol.valAt(IMPLEMENTATIONS_KEY));
+    if (keepsOrder) {
+      List<Object> order =
+          Arrays.asList(
+              RT.toArray(PersistentHashSet.create(RT.keys(protocol.valAt(IMPLEMENTATIONS_KEY)))));
+      entries.sort(Comparator.comparing(entry -> order.indexOf(entry.getKey())));
+    }
     List<Object> implementations = new ArrayList<>();
-    for (Map.Entry<?, ?> entry : sortEntries(protocol.valAt(IMPLEMENTATIONS_KEY))) {
+    for (Map.Entry<?, ?> entry : entries) {
       implementations.add(entry.getKey());
       implementations.add(
           methodKey == null
@@ -43,6 +58,29 @@ final class DispatchTables {
         protocol.valAt(INTERFACE_KEY),
         IMPLEMENTATIONS_KEY,
         new PersistentArrayMap(implementations.toArray()));
+  }
+
+  /**
+   * Returns the extended interfaces of {@code type} in the order of {@code protocol}, or none if
+   * {@code type} or a superclass has an extension, which takes precedence.
+   */
+  static List<Class<?>> listExtendedInterfaces(IPersistentMap protocol, Class<?> type) {
+    List<Class<?>> interfaces = new ArrayList<>();
+    for (Object key : RT.toArray(RT.keys(protocol.valAt(IMPLEMENTATIONS_KEY)))) {
+      if (key instanceof Class<?> parent
+          && parent != Object.class
+          && parent.isAssignableFrom(type)) {
+        if (!parent.isInterface()) {
+          return List.of();
+        }
+        interfaces.add(parent);
+      }
+    }
+    return interfaces;
+  }
+
+  static @Nullable Object findExtension(IPersistentMap protocol, Class<?> type, Keyword methodKey) {
+    return RT.get(RT.get(protocol.valAt(IMPLEMENTATIONS_KEY), type), methodKey);
   }
 
   /**

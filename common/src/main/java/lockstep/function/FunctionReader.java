@@ -273,7 +273,7 @@ final class FunctionReader extends ValueReader {
     }
     return requireType(allocatedObject, ProtocolMethod.class)
         .initialize(
-            protocol, type, readString(), readValue(Symbol.class), readValue(Boolean.class));
+            code, protocol, type, readString(), readValue(Symbol.class), readValue(Boolean.class));
   }
 
   private static boolean isBuiltInProtocol(Class<?> type) {

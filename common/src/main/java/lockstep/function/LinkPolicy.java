@@ -33,6 +33,20 @@ public interface LinkPolicy {
     return null;
   }
 
+  /** Sets the stored code that this thread runs, or null for a call's own. Returns the previous. */
+  default @Nullable StoredCode replaceStoredCode(@Nullable StoredCode code) {
+    return null;
+  }
+
+  default boolean isInStoredCode() {
+    return false;
+  }
+
+  /** Returns a count that grows whenever this thread's code reads a default zone or locale. */
+  default int countLocaleReads() {
+    return 0;
+  }
+
   /** {@code delta} is 1 when a stored comparator starts on this thread, and -1 when it ends. */
   default void countComparatorCall(int delta) {}
 

@@ -31,6 +31,7 @@ public final class LinkedBundle {
   private final LinkedCode code;
   private final ValueCodec valueCodec;
   private final boolean hasRecordClasses;
+  private final boolean hasValueTypes;
   private final SharedData sharedData;
 
   /** A recent call. A validator, or the update of a hot atom, has the same payload every time. */
@@ -40,6 +41,7 @@ public final class LinkedBundle {
     code.linkData();
     this.sharedData = new SharedData(code.mutableData);
     this.hasRecordClasses = code.hasRecordClasses();
+    this.hasValueTypes = code.hasValueTypes();
     this.code = code;
     this.valueCodec = new ValueCodec(code.handleResolver, code);
   }
@@ -71,18 +73,6 @@ public final class LinkedBundle {
   /** Returns the codec for state, which decodes records with this bundle's classes. */
   public ValueCodec getValueCodec() {
     return valueCodec;
-  }
-
-  /**
-   * Returns {@code value}, which has the classes of {@code source}, as the code of {@code call}
-   * must see it. Each bundle has its own copy of a record or enum class, or generic records
-   * instead.
-   */
-  public @Nullable Object convertValue(
-      @Nullable Object value, ValueCodec source, DecodedCall call) {
-    return needsConversion(source, call)
-        ? valueCodec.convertValue(value, source, call.genericLayouts())
-        : value;
   }
 
   /** Returns the stored comparator {@code storedForm}, for elements with this bundle's classes. */
@@ -145,8 +135,8 @@ public final class LinkedBundle {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private boolean needsConversion(ValueCodec source, DecodedCall call) {
-    return (hasRecordClasses || !call.genericLayouts().isEmpty()) && source != valueCodec;
+  boolean needsConversion(ValueCodec source, DecodedCall call) {
+    return (hasValueTypes || !call.genericLayouts().isEmpty()) && source != valueCodec;
   }
 
   public StoredBindings getStoredBindings() {

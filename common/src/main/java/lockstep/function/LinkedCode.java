@@ -31,6 +31,7 @@ import lockstep.value.RecordLayout;
 import lockstep.value.RecordReader;
 import lockstep.value.Reflection;
 import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueCodec;
 import lockstep.value.ValueOutput;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +202,13 @@ final class LinkedCode implements CodeResolver {
     return classes.values().stream().anyMatch(LinkedCode::isRecordClass);
   }
 
+  /** Returns whether a value can be an instance of one of the classes. */
+  boolean hasValueTypes() {
+    return hasRecordClasses()
+        || classes.values().stream()
+            .anyMatch(type -> type.isInterface() || Throwable.class.isAssignableFrom(type));
+  }
+
   static boolean isRecordClass(Class<?> type) {
     return IRecord.class.isAssignableFrom(type) || type.isRecord() || type.isEnum();
   }
@@ -229,6 +237,11 @@ final class LinkedCode implements CodeResolver {
   @Override
   public @Nullable Class<?> findClass(String name) {
     return classes.get(name);
+  }
+
+  @Override
+  public @Nullable Class<?> selectForeignClass(Class<?> sourceType, ValueCodec source) {
+    return ForeignClasses.selectClass(this, sourceType, source);
   }
 
   @Override

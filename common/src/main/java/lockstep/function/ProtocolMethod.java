@@ -13,8 +13,10 @@ import clojure.lang.Util;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import lockstep.value.MissingClassError;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class ProtocolMethod extends RestFn {
   private static final long serialVersionUID = 1;
   private static final int MAX_CACHED_CLASS_COUNT = 256;
 
+  private transient LinkedCode code;
   private transient IPersistentMap protocol;
   private String protocolName;
   private Symbol name;
@@ -37,11 +40,13 @@ final class ProtocolMethod extends RestFn {
    * this method.
    */
   ProtocolMethod initialize(
+      LinkedCode code,
       IPersistentMap protocol,
       Class<?> protocolInterface,
       String protocolName,
       Symbol name,
       boolean isExtensibleByMetadata) {
+    this.code = code;
     this.protocol = protocol;
     this.protocolInterface = protocolInterface;
     this.protocolName = protocolName;
@@ -94,7 +99,12 @@ final class ProtocolMethod extends RestFn {
     IFn function = extensions.get(type);
     if (function == null) {
       Keyword key = Keyword.intern(null, name.getName());
-      function = (IFn) BuiltIns.getCoreVar("find-protocol-method").invoke(protocol, key, target);
+      List<Class<?>> interfaces = DispatchTables.listExtendedInterfaces(protocol, type);
+      function =
+          (IFn)
+              (interfaces.isEmpty()
+                  ? BuiltIns.getCoreVar("find-protocol-method").invoke(protocol, key, target)
+                  : DispatchTables.findExtension(protocol, selectInterface(interfaces), key));
       if (function == null) {
         throw new IllegalArgumentException(
             "No implementation of method: %s of protocol: %s found for class: %s"
@@ -104,5 +114,21 @@ final class ProtocolMethod extends RestFn {
       }
     }
     return function;
+  }
+
+  /**
+   * Selects as Clojure does. Among unrelated interfaces that depends on the caller's order, which a
+   * call requests. Stored code cannot, and uses the order that it has.
+   */
+  private Class<?> selectInterface(List<Class<?>> interfaces) {
+    Class<?> selected =
+        interfaces.stream()
+            .reduce((first, second) -> first.isAssignableFrom(second) ? second : first)
+            .orElseThrow();
+    if (!interfaces.stream().allMatch(other -> other.isAssignableFrom(selected))
+        && !code.policy.isInStoredCode()) {
+      code.requestClass(MissingClassError.EXTENSION_ORDER);
+    }
+    return selected;
   }
 }

@@ -243,7 +243,23 @@ final class Reachability {
 
   private void reachMethod(ReachedClass owner, MethodNode method) {
     if (owner.methods.add(method)) {
+      if ((method.access & Opcodes.ACC_STATIC) != 0 || method.name.equals("<init>")) {
+        queue.add(owner.path, () -> initializeClass(owner.model.type));
+      }
       queue.add(owner.path, () -> scanMethod(owner.model, method));
+    }
+  }
+
+  /** A server runs no static initializer, and one may fill the static fields of other classes. */
+  private static void initializeClass(Class<?> type) {
+    try {
+      if (!type.isHidden()) {
+        Class.forName(type.getName(), true, type.getClassLoader());
+      }
+    } catch (ClassNotFoundException | LinkageError e) {
+      throw new UnencodableValueException(
+          "cannot initialize " + type.getName() + ": " + (e.getCause() == null ? e : e.getCause()),
+          e);
     }
   }
 

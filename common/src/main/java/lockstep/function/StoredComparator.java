@@ -9,6 +9,7 @@ import java.util.List;
 import lockstep.protocol.CallerLocale;
 import lockstep.value.CodeResolver;
 import lockstep.value.HandleResolver;
+import lockstep.value.LocaleDependentComparator;
 import lockstep.value.ValueCodec;
 import lockstep.value.ValueReader;
 import lockstep.wire.Codec;
@@ -44,13 +45,53 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
   }
 
   /** Returns the comparator for elements that have the classes of {@code elementResolver}. */
-  @SuppressWarnings("unchecked")
   Comparator<?> load(
       LinkPolicy policy, HandleResolver handleResolver, CodeResolver elementResolver) {
     LinkedBundle linked =
         bundle == null
             ? LinkedBundle.createEmpty(policy, handleResolver)
             : policy.loadBundle(bundle);
+    Comparator<Object> comparator = link(linked, policy, handleResolver, elementResolver);
+    return linked.getLocale() != null ? comparator : new LocaleReadDetector(comparator, policy);
+  }
+
+  private static final class LocaleReadDetector implements LocaleDependentComparator {
+    private final Comparator<Object> comparator;
+    private final LinkPolicy policy;
+    private volatile boolean hasReadDefaults;
+
+    LocaleReadDetector(Comparator<Object> comparator, LinkPolicy policy) {
+      this.comparator = comparator;
+      this.policy = policy;
+    }
+
+    @Override
+    public int compare(Object first, Object second) {
+      int previousCount = policy.countLocaleReads();
+      int order = comparator.compare(first, second);
+      if (policy.countLocaleReads() != previousCount) {
+        hasReadDefaults = true;
+      }
+      return order;
+    }
+
+    @Override
+    public boolean hasReadDefaults() {
+      return hasReadDefaults;
+    }
+
+    @Override
+    public Throwable createRefusal(String message) {
+      return policy.refuseCall(message);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private Comparator<Object> link(
+      LinkedBundle linked,
+      LinkPolicy policy,
+      HandleResolver handleResolver,
+      CodeResolver elementResolver) {
     DecodedCall call = linked.decodeCall(payload);
     Object[] values = call.values();
     if (values.length == 0 || !(values[0] instanceof Comparator<?>)) {
@@ -72,16 +113,21 @@ public record StoredComparator(byte @Nullable [] bundle, byte[] payload) {
     Associative bindings = values.length > 1 && values[1] instanceof Associative map ? map : null;
     InheritedBindings inherited =
         linked.createInheritedBindings(comparator, bindings, source, call);
+    StoredCode code = new StoredCode(linked, call);
     return (first, second) -> {
       // The order must not depend on the process that looks a key up.
       CallerLocale previousLocale = policy.replaceLocale(linked.getLocale());
       policy.countComparatorCall(1);
       try {
-        return compareWithBindings(
-            comparator,
-            inherited == null ? bindings : inherited.resolveBindings(),
-            linked.convertValue(first, source, call),
-            linked.convertValue(second, source, call));
+        Associative currentBindings = inherited == null ? bindings : inherited.resolveBindings();
+        Object firstCopy = code.convertFromCaller(first, source);
+        Object secondCopy = code.convertFromCaller(second, source);
+        StoredCode previousCode = policy.replaceStoredCode(code);
+        try {
+          return compareWithBindings(comparator, currentBindings, firstCopy, secondCopy);
+        } finally {
+          policy.replaceStoredCode(previousCode);
+        }
       } finally {
         policy.countComparatorCall(-1);
         policy.replaceLocale(previousLocale);

@@ -6,7 +6,6 @@ import clojure.lang.RT;
 import clojure.lang.Tuple;
 import clojure.lang.Util;
 import clojure.lang.Var;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -20,6 +19,7 @@ import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.ComparisonEvaluator;
 import lockstep.sandbox.guard.Meter;
+import lockstep.value.LocaleDependentComparator;
 import lockstep.value.PartialValue;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueCodec;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * server: on copies of the elements, in an isolated copy of Clojure, within the default limits.
  * Thread-safe.
  */
-public final class SandboxedComparator implements Comparator<Object> {
+public final class SandboxedComparator implements LocaleDependentComparator {
   /** A call that names it carries the application's methods of {@code print-method}. */
   private static final Var PRINTING_FUNCTION = RT.var("clojure.core", "str");
 
@@ -75,6 +75,16 @@ public final class SandboxedComparator implements Comparator<Object> {
               failure.kind(), "the comparator of a sorted collection failed: " + failure.message());
     }
     return RT.intCast(codec.decode(((Result.Returned) result).value()));
+  }
+
+  @Override
+  public boolean hasReadDefaults() {
+    return evaluator.hasReadDefaults();
+  }
+
+  @Override
+  public Throwable createRefusal(String message) {
+    return LockstepException.fromFailure(FailureKind.FUNCTION_REJECTED, message);
   }
 
   /**

@@ -19,6 +19,15 @@ public interface CodeResolver {
    */
   default void requestClass(String name) {}
 
+  /**
+   * Returns the class that values of {@code sourceType}, a class of {@code source} that this
+   * resolver lacks, have in this resolver's code. Returns null if they decode as without their
+   * class.
+   */
+  default @Nullable Class<?> selectForeignClass(Class<?> sourceType, ValueCodec source) {
+    return sourceType;
+  }
+
   /** Returns the version of the absent record class {@code name} that the code expects, or null. */
   default @Nullable RecordLayout findRecordLayout(String name) {
     return null;

@@ -16,11 +16,21 @@ public final class MissingClassError extends NoClassDefFoundError {
   /** Precedes the name of a Var in {@link #getClassName} if its binding is missing. */
   public static final String BINDING_PREFIX = "#'";
 
+  /** Separates a class from the name of its missing method in {@link #getClassName}. */
+  public static final String METHOD_SEPARATOR = "::";
+
+  /** The {@link #getClassName} that asks for the caller's order of protocol extensions. */
+  public static final String EXTENSION_ORDER = "(extension order)";
+
   private final String className;
 
   /** {@code operation} is the subject of the message, such as "calling compareTo". */
   public MissingClassError(String className, String operation) {
-    super(operation + " needs the class " + className + ", which is absent");
+    super(
+        operation
+            + (className.contains(METHOD_SEPARATOR) ? " needs the method " : " needs the class ")
+            + className
+            + ", which is absent");
     this.className = className;
   }
 
@@ -38,6 +48,11 @@ public final class MissingClassError extends NoClassDefFoundError {
     return new MissingClassError(var);
   }
 
+  public static MissingClassError forMethod(String className, String methodName) {
+    return new MissingClassError(
+        className + METHOD_SEPARATOR + methodName, "a stored validator or comparator");
+  }
+
   public static MissingClassError forSpec(Named specName) {
     return new MissingClassError(specName);
   }
@@ -52,7 +67,8 @@ public final class MissingClassError extends NoClassDefFoundError {
         + " or cannot be shipped. "
         + (className.startsWith(BINDING_PREFIX)
             ? "Bind the Var to data or to a pure function."
-            : "Load a version of the class whose methods are pure and whose fields can hold the stored value.");
+            : "Load a version of the class whose methods are pure and whose fields can hold the stored value."
+                + " If a stored validator or comparator needs it, store that again with the class loaded.");
   }
 
   public String getClassName() {

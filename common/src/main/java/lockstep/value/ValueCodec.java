@@ -128,14 +128,17 @@ public final class ValueCodec {
   }
 
   /**
-   * Returns a copy of {@code value}, which has the classes of {@code source}, with this codec's
-   * record and enum classes. A class that this codec lacks stays that of {@code source}.
+   * Returns {@code value}, which has the classes of {@code source}, with this codec's record and
+   * enum classes. {@link CodeResolver#selectForeignClass} supplies those that this codec lacks.
    *
    * @param genericLayouts the records that become generic ones instead, by class name
    */
   public @Nullable Object convertValue(
       @Nullable Object value, ValueCodec source, Map<String, RecordLayout> genericLayouts) {
-    return decodeConverted(source.encode(value), List.of(), source, genericLayouts);
+    CodedValue coded = source.encodeAndClassify(value);
+    return coded.isPlain()
+        ? value
+        : decodeConverted(coded.bytes(), List.of(), source, genericLayouts);
   }
 
   /** As {@link #convertValue}, but the copy shares the parts that have no encoding. */
@@ -183,7 +186,7 @@ public final class ValueCodec {
             isComplete || genericLayouts.containsKey(name)
                 ? null
                 : source.codeResolver.findClass(name);
-        return sourceType != null ? sourceType : type;
+        return sourceType != null ? codeResolver.selectForeignClass(sourceType, source) : type;
       }
 
       @Override
@@ -195,6 +198,9 @@ public final class ValueCodec {
       @Override
       @Nullable Object findApplicationEnumConstant(String typeName, String name) {
         Object constant = super.findApplicationEnumConstant(typeName, name);
+        if (constant == null) {
+          constant = Reflection.findEnum(findClass(typeName), name);
+        }
         return constant != null ? constant : source.codeResolver.findEnumConstant(typeName, name);
       }
 

@@ -745,15 +745,18 @@ public class ValueReader implements ScalarInput {
             && comparator instanceof DecodedComparator decoded
             && decoded.getStoredForm() == null;
     try {
-      return hasConvertedKey && deferredTables == null && !hasUnusableKey(values, isMap)
-          ? sortEntries(comparator, values, isMap)
-          : values;
+      if (hasConvertedKey && deferredTables == null && !hasUnusableKey(values, isMap)) {
+        values = sortEntries(comparator, values, isMap);
+      }
     } catch (IncompatibleRecordException e) {
       throw e;
     } catch (RuntimeException e) {
       // The collection stays readable, and a lookup reports the failure.
-      return values;
     }
+    if (comparator instanceof DecodedComparator decoded) {
+      decoded.setEntries(values, isMap);
+    }
+    return values;
   }
 
   /** Returns {@code values} in ascending order of keys, unless that merges record keys. */

@@ -243,4 +243,60 @@ class JavaLambdaTest {
         .isInstanceOf(VerificationException.class)
         .hasMessageContaining("java.io.File");
   }
+
+  private static final class Registry {
+    static final Map<String, Long> FEES = new HashMap<>();
+    static long baseFee;
+  }
+
+  private static final class IslandFees {
+    static {
+      Registry.FEES.put("island", 900L);
+    }
+
+    static long getFee() {
+      return Registry.FEES.getOrDefault("island", 0L);
+    }
+  }
+
+  private static final class LateFees {
+    static {
+      Registry.baseFee = 7;
+      Registry.FEES.put("late", 30L);
+    }
+  }
+
+  private static final class BrokenFees {
+    static final long FEE = Long.parseLong("none");
+
+    static long getFee() {
+      return 1;
+    }
+  }
+
+  private static Object createLateFees() {
+    return new LateFees();
+  }
+
+  private static long addLateFees(long total) {
+    return createLateFees() == null ? 0 : total;
+  }
+
+  @Test
+  void runsTheInitializerOfACalledClassBeforeCapturingStaticFields() {
+    assertThat(runShipped(unused -> IslandFees.getFee(), 0L)).isEqualTo(900);
+    // The capture reaches these static fields before it reaches the constructor.
+    assertThat(
+            runShipped(
+                total -> addLateFees(total) + Registry.baseFee + Registry.FEES.get("late"), 0L))
+        .isEqualTo(37);
+  }
+
+  @Test
+  void refusesAClassWhoseInitializerThrows() {
+    assertThatThrownBy(() -> runShipped(unused -> BrokenFees.getFee(), 0L))
+        .isInstanceOf(UnencodableValueException.class)
+        .hasMessageContaining("cannot initialize")
+        .hasMessageContaining("BrokenFees");
+  }
 }

@@ -161,3 +161,19 @@
     (is (= :lockstep/limit-exceeded
            (catch-error-type
             (swap! (create-atom (.repeat (str character) 1000000)) edn/read-string))))))
+
+(deftest protocol-selects-the-same-of-two-unrelated-interfaces
+  ;; Clojure selects by the identity hashes of the classes, so each pair is a separate trial.
+  (let [interfaces [clojure.lang.IRecord clojure.lang.IPersistentMap clojure.lang.IHashEq clojure.lang.IObj
+                    clojure.lang.IKeywordLookup java.util.Map java.io.Serializable]]
+    (doseq [[first-interface & others] (take-while next (iterate rest interfaces))
+            second-interface others]
+      (let [get-kind (binding [*ns* (the-ns 'lockstep.objects.shipped-code-test)]
+                       (let [protocol (gensym "Kind")
+                             method (gensym "get-kind")]
+                         (eval `(do (defprotocol ~protocol (~method [value#]))
+                                    (extend-protocol ~protocol
+                                      ~(symbol (.getName ^Class first-interface)) (~method [_#] :first)
+                                      ~(symbol (.getName ^Class second-interface)) (~method [_#] :second))
+                                    (fn [value#] (~method value#))))))]
+        (is (= (get-kind (->Point 1 2)) (swap! (create-atom (->Point 1 2)) get-kind)))))))

@@ -113,3 +113,52 @@
                #(fixture/create-atom [] :validator (fn [codes] (not-any? #{"\u0131"} (map (fn [^String code] (.toLowerCase code)) codes)))))]
     (is (thrown? IllegalStateException (swap! codes conj "I")))
     (is (= ["i"] (swap! codes (fn [_] (map (fn [^String code] (.toLowerCase code)) ["I"])))))))
+
+(defrecord Closed [reason])
+
+(defn- closed? [state] (instance? Closed state))
+
+(deftest validator-reads-other-objects-with-its-own-classes
+  (let [state (fixture/create-ref (->Closed "flood"))
+        depot (create-atom (->Closed "flood") :meta {:state (->Closed "flood")})]
+    (doseq [read-state [(fn [] @state)
+                        (fn [] (ensure state))
+                        (fn [] (:state (meta depot)))
+                        (fn [] (swap! depot identity))
+                        (fn [] (first (reset-vals! depot (->Closed "fire"))))
+                        (fn [] (swap! depot #(if (closed? %) % :open)))]]
+      (let [stock (fixture/create-ref 0 :validator #(or (zero? %) (not (closed? (read-state)))))]
+        (is (thrown-with-msg? IllegalStateException #"Invalid reference state"
+                              (ls/dosync (alter stock + 5))))
+        (is (zero? @stock))))))
+
+(deftest validator-reads-the-record-that-the-transaction-has-written
+  (let [state (fixture/create-ref :open)
+        stock (create-atom 0 :validator #(or (zero? %) (not (closed? @state))))]
+    (is (= [1 :refused]
+           (ls/dosync [(swap! stock inc)
+                       (do (ref-set state (->Closed "flood"))
+                           (try (swap! stock inc) (catch IllegalStateException _ :refused)))])))))
+
+(deftest transaction-reads-the-record-that-a-validator-has-written
+  (let [depot (create-atom :open)
+        stock (create-atom 1 :validator #(or (pos? %) (reset! depot (->Closed "empty"))))]
+    (is (true? (ls/dosync (swap! stock dec) (closed? @depot))))))
+
+(deftest stored-comparator-reads-other-objects-with-its-own-classes
+  (let [state (create-atom (->Closed "flood"))
+        counts (create-atom (sorted-set-by #(if (closed? @state) (compare %2 %1) (compare %1 %2))))]
+    (is (= [2 1] (swap! counts #(vec (conj % 1 2)))))))
+
+(defprotocol Perishable
+  (get-shelf-days [load]))
+
+(deftest validator-recognizes-a-record-that-was-defined-after-it
+  (let [tested (create-atom nil :validator #(not (instance? lockstep.objects.validator_test.Perishable %)))
+        called (create-atom nil :validator #(or (nil? %) (pos? (get-shelf-days %))))
+        fruit (binding [*ns* (the-ns 'lockstep.objects.validator-test)]
+                (eval '(do (defrecord Fruit [days] Perishable (get-shelf-days [_] days))
+                           (->Fruit 3))))]
+    (is (thrown-with-msg? IllegalStateException #"Invalid reference state" (reset! tested fruit)))
+    (is (thrown-with-msg? clojure.lang.ExceptionInfo #"store that again" (reset! called fruit)))
+    (is (= [nil nil] [@tested @called]))))

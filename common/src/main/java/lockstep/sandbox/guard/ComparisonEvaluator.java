@@ -14,4 +14,9 @@ public interface ComparisonEvaluator {
    *     {@code call}
    */
   Result compareElements(Call call, byte @Nullable [] bundle, byte @Nullable [] elements);
+
+  /**
+   * Returns whether a comparison has read a zone or a locale that the comparator does not store.
+   */
+  boolean hasReadDefaults();
 }

@@ -39,6 +39,8 @@ public final class RunEnvironment {
   private @Nullable String unrepeatableOperation;
   private @Nullable Set<Object> localVars;
   private @Nullable CallerLocale locale;
+  private @Nullable Object storedCode;
+  private int localeReadCount;
   private int comparatorDepth;
 
   /** A predicate for each bundle of the run that has mutable constants. */
@@ -71,6 +73,7 @@ public final class RunEnvironment {
     storedVersions = null;
     localVars = null;
     locale = null;
+    storedCode = null;
     comparatorDepth = 0;
     sharedData.clear();
     sharedAccessOrderedMaps.clear();
@@ -86,9 +89,30 @@ public final class RunEnvironment {
     return comparatorDepth > 0;
   }
 
+  /**
+   * Returns the running {@code StoredCode}, a class that this package cannot see, or null while the
+   * call's own code runs.
+   */
+  public @Nullable Object getStoredCode() {
+    return storedCode;
+  }
+
+  /** Sets the result of {@link #getStoredCode}, and returns the previous one. */
+  public @Nullable Object replaceStoredCode(@Nullable Object newCode) {
+    Object previous = storedCode;
+    storedCode = newCode;
+    return previous;
+  }
+
   /** Returns the defaults of the running code, or null if it uses those of this process. */
   public @Nullable CallerLocale getLocale() {
+    localeReadCount++;
     return locale;
+  }
+
+  /** Returns how often {@link #getLocale} was called, modulo 2^32. */
+  public int countLocaleReads() {
+    return localeReadCount;
   }
 
   /** Sets the result of {@link #getLocale}, and returns the previous one. */

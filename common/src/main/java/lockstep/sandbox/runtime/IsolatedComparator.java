@@ -16,6 +16,7 @@ import lockstep.protocol.Result;
 import lockstep.sandbox.guard.Budget;
 import lockstep.sandbox.guard.ComparisonEvaluator;
 import lockstep.sandbox.guard.Meter;
+import lockstep.value.LocaleDependentComparator;
 import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class IsolatedComparator implements ComparisonEvaluator {
   private final byte[] storedForm;
   private final Budget budget;
   private volatile @Nullable Linkage latestLinkage;
+  private volatile boolean hasReadDefaults;
 
   public IsolatedComparator(byte[] storedForm, Budget budget) {
     this.storedForm = storedForm;
@@ -42,6 +44,11 @@ public final class IsolatedComparator implements ComparisonEvaluator {
   public static void warmUp() {
     ValueCodec codec = EMPTY_BUNDLE.getValueCodec();
     codec.decode(codec.encode(RT.vector(RT.set(RT.keyword(null, "key")), 1)));
+  }
+
+  @Override
+  public boolean hasReadDefaults() {
+    return hasReadDefaults;
   }
 
   @Override
@@ -81,7 +88,7 @@ public final class IsolatedComparator implements ComparisonEvaluator {
     return linkage;
   }
 
-  private static Result runComparator(Linkage linkage, Call call, byte @Nullable [] elements) {
+  private Result runComparator(Linkage linkage, Call call, byte @Nullable [] elements) {
     ValueCodec codec = linkage.elementBundle().getValueCodec();
     try {
       Meter.getCurrent().addInputBytes((elements == null ? call.payload() : elements).length);
@@ -91,6 +98,10 @@ public final class IsolatedComparator implements ComparisonEvaluator {
           Objects.requireNonNullElse(decoded.bindings(), PersistentArrayMap.EMPTY));
       Object pair = elements == null ? decoded.values()[0] : codec.decode(elements);
       long order = linkage.comparator().compare(RT.nth(pair, 0), RT.nth(pair, 1));
+      if (linkage.comparator() instanceof LocaleDependentComparator dependent
+          && dependent.hasReadDefaults()) {
+        hasReadDefaults = true;
+      }
       return new Result.Returned(codec.encode(order));
     } catch (Throwable e) {
       return Failures.describeFailure(e, codec, /* realizesSequences= */ true);

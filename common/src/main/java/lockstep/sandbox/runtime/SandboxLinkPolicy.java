@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import lockstep.function.LinkPolicy;
+import lockstep.function.StoredCode;
 import lockstep.function.verifier.VerificationException;
 import lockstep.protocol.CallerLocale;
 import lockstep.sandbox.guard.Guard;
@@ -46,6 +47,21 @@ abstract class SandboxLinkPolicy implements LinkPolicy {
   @Override
   public @Nullable CallerLocale replaceLocale(@Nullable CallerLocale locale) {
     return RunEnvironment.getCurrent().replaceLocale(locale);
+  }
+
+  @Override
+  public @Nullable StoredCode replaceStoredCode(@Nullable StoredCode code) {
+    return (StoredCode) RunEnvironment.getCurrent().replaceStoredCode(code);
+  }
+
+  @Override
+  public boolean isInStoredCode() {
+    return RunEnvironment.getCurrent().getStoredCode() != null;
+  }
+
+  @Override
+  public int countLocaleReads() {
+    return RunEnvironment.getCurrent().countLocaleReads();
   }
 
   @Override

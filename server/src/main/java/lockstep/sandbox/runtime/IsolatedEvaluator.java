@@ -25,7 +25,6 @@ import lockstep.memory.MemoryBudget;
 import lockstep.memory.SerialExecutor;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
-import lockstep.protocol.CallerLocale;
 import lockstep.protocol.FailureKind;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.RecordedValues;
@@ -40,6 +39,7 @@ import lockstep.sandbox.transaction.BundleNotLoadedException;
 import lockstep.sandbox.transaction.CallRuntime;
 import lockstep.sandbox.transaction.TransactionRunner;
 import lockstep.value.CodedValue;
+import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The evaluator inside the isolated class loader. Initializing this class loads Clojure. */
@@ -341,8 +341,8 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
-    public @Nullable CallerLocale findLocale(Call validator) {
-      return findBundle(validator.bundleId()).getLocale();
+    public LinkedBundle getBundle(Call validator) {
+      return findBundle(validator.bundleId());
     }
 
     @Override
@@ -409,10 +409,8 @@ public final class IsolatedEvaluator implements Evaluator {
     }
 
     @Override
-    public @Nullable Object convertValue(
-        @Nullable Object value, Call validator, DecodedCall decoded) {
-      LinkedBundle bundle = findBundle(validator.bundleId());
-      return bundle.convertValue(value, ownBundle.getValueCodec(), decoded);
+    public ValueCodec getValueCodec() {
+      return ownBundle.getValueCodec();
     }
 
     @Override

@@ -3,12 +3,13 @@ package lockstep.sandbox.transaction;
 import clojure.lang.Associative;
 import java.util.List;
 import lockstep.function.DecodedCall;
+import lockstep.function.LinkedBundle;
 import lockstep.function.StoredBindings;
 import lockstep.protocol.Call;
-import lockstep.protocol.CallerLocale;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Result;
 import lockstep.value.CodedValue;
+import lockstep.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
 /** The code of one call, as the sandbox has loaded it. */
@@ -26,8 +27,8 @@ public interface CallRuntime {
   /** Returns those of the bundle of {@code validator}, or of the call's bundle if that is null. */
   StoredBindings getStoredBindings(@Nullable Call validator);
 
-  /** Returns the defaults with which {@code validator} was set, or null if it has none. */
-  @Nullable CallerLocale findLocale(Call validator);
+  /** Returns the bundle of {@code validator}, which has been decoded. */
+  LinkedBundle getBundle(Call validator);
 
   /** Returns {@code exception}, which {@code validator} threw, as the call's bundle sees it. */
   Throwable convertException(Throwable exception, Call validator);
@@ -47,11 +48,8 @@ public interface CallRuntime {
   /** Encodes the new {@code value} of an object whose stored value has {@code storedLength}. */
   CodedValue encodeState(ObjectName name, @Nullable Object value, int storedLength);
 
-  /**
-   * Returns {@code value} as the bundle of {@code validator} sees it. Each bundle has its own
-   * record classes, so a value that may hold records is encoded, and decoded again by that bundle.
-   */
-  @Nullable Object convertValue(@Nullable Object value, Call validator, DecodedCall decoded);
+  /** Returns the codec with the classes of the call's bundle. */
+  ValueCodec getValueCodec();
 
   /** Returns how many keys the latest complete run of this code used, or 0. It is only a hint. */
   int getLatestKeyCount();

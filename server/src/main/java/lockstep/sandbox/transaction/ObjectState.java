@@ -7,9 +7,12 @@ import clojure.lang.IPersistentMap;
 import clojure.lang.RT;
 import clojure.lang.Util;
 import clojure.lang.Var;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import lockstep.function.DecodedCall;
 import lockstep.function.StoredBindings;
+import lockstep.function.StoredCode;
 import lockstep.handle.Validator;
 import lockstep.protocol.Call;
 import lockstep.protocol.CallerLocale;
@@ -19,10 +22,18 @@ import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
+import lockstep.value.UnencodableValueException;
+import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
 
 /** One name as a run sees it: the stored object, decoded on demand, with the run's changes. */
 final class ObjectState {
+  /**
+   * Keeps many writes of one atom linear. Beyond it, a modification in place is not undone, and the
+   * commit validates the value again.
+   */
+  private static final int MAX_SAVED_BYTES = 1 << 20;
+
   final ObjectName name;
 
   /** Whether the ref was commuted, after which Clojure forbids setting it. */
@@ -39,6 +50,7 @@ final class ObjectState {
   private boolean isChanged;
   private boolean isValueChanged;
   private boolean isRecreated;
+  private int writeCount;
   private @Nullable TimeToLive newTtl;
 
   // Each part has an encoded form, a decoded form, or both. A write clears the encoded form.
@@ -51,6 +63,19 @@ final class ObjectState {
   private @Nullable Associative validatorBindings;
   private byte @Nullable [] encodedMetadata;
   private @Nullable IPersistentMap metadata;
+
+  // The state of saveValidatedValue. It keeps no bytes of a plain value, which cannot change.
+  private byte @Nullable [] validatedValue;
+  private boolean mayBeModified;
+  private long savedByteCount;
+  private @Nullable Exception realizationFailure;
+  private boolean isValidationUnsaved;
+  private boolean isValueRestored;
+
+  /** The stored code that has last read the value, and its copy. A write clears it. */
+  private @Nullable StoredCode latestReader;
+
+  private @Nullable Object convertedValue;
 
   ObjectState(ObjectName name, @Nullable StoredObject stored, WorkingSet workingSet) {
     this.name = name;
@@ -97,14 +122,36 @@ final class ObjectState {
 
   @Nullable Object getValue() {
     if (!isValueDecoded && encodedValue != null) {
-      workingSet.countRead(name, encodedValue);
+      if (!isValueRestored) {
+        workingSet.countRead(name, encodedValue);
+      }
       value = runtime.decodeState(name, encodedValue);
       isValueDecoded = true;
     }
     return value;
   }
 
+  /** Returns the value with the classes of {@code reader}. */
+  @Nullable Object getConvertedValue(StoredCode reader) {
+    // Between two validators, the call may have modified an object that it has written.
+    boolean isCurrent =
+        isSame(reader, latestReader)
+            || (encodedValue != null
+                && latestReader != null
+                && latestReader.hasSameClasses(reader));
+    if (!isCurrent) {
+      convertedValue = reader.convertFromCaller(getValue(), runtime.getValueCodec());
+      latestReader = reader;
+    }
+    return convertedValue;
+  }
+
   void setValue(@Nullable Object newValue) {
+    latestReader = null;
+    validatedValue = null;
+    mayBeModified = false;
+    writeCount++;
+    isValidationUnsaved = true;
     value = newValue;
     isValueDecoded = true;
     encodedValue = null;
@@ -135,6 +182,7 @@ final class ObjectState {
     validatorBindings =
         newValidator == null ? null : runtime.getStoredBindings(null).captureBindings(newValidator);
     encodedValidator = null;
+    isValidationUnsaved |= encodedValue == null;
     isChanged = true;
   }
 
@@ -180,25 +228,94 @@ final class ObjectState {
 
   private @Nullable Object callStoredValidator(
       @Nullable Object candidate, Call stored, DecodedCall decoded) {
-    Object convertedCandidate = runtime.convertValue(candidate, stored, decoded);
+    StoredCode code = new StoredCode(runtime.getBundle(stored), decoded);
+    Object convertedCandidate = code.convertFromCaller(candidate, runtime.getValueCodec());
     RunEnvironment environment = RunEnvironment.getCurrent();
     CallerLocale callerLocale = environment.getLocale();
-    CallerLocale validatorLocale = runtime.findLocale(stored);
-    if (validatorLocale != null && !validatorLocale.equals(callerLocale)) {
-      if (callerLocale != null) {
-        // Encoding realizes the lazy sequences of the candidate, which must see the caller's
-        // locale.
-        runtime.encodeValue(candidate);
+    CallerLocale validatorLocale = code.bundle().getLocale();
+    // A validator without a locale, such as one of release 0.3, has the defaults of the server.
+    if (!Objects.equals(validatorLocale, callerLocale)) {
+      // Encoding realizes the lazy sequences of the candidate, which must see the caller's locale.
+      if (!isScalar(candidate)) {
+        var unused = tryEncode(candidate);
       }
       environment.replaceLocale(validatorLocale);
     }
+    Object previousCode = environment.replaceStoredCode(code);
     try {
       return invokeWithValidatorBindings(convertedCandidate);
     } catch (Throwable thrown) {
       throw Util.sneakyThrow(runtime.convertException(thrown, stored));
     } finally {
+      environment.replaceStoredCode(previousCode);
       environment.replaceLocale(callerLocale);
     }
+  }
+
+  private static boolean isScalar(@Nullable Object value) {
+    return value == null || value instanceof Number || value instanceof String;
+  }
+
+  /** Returns null if {@code newValue}, which the run may yet replace, has no encoding. */
+  private @Nullable CodedValue tryEncode(@Nullable Object newValue) {
+    try {
+      return runtime.encodeState(name, newValue, storedLength);
+    } catch (UnencodableValueException | ValueLimitException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Saves the value of an atom that its validator has just accepted. The running code still holds
+   * that object, and may modify it in place.
+   */
+  void saveValidatedValue() {
+    if (kind != ObjectKind.ATOM || !hasValidator() || !isValidationUnsaved) {
+      return;
+    }
+    isValidationUnsaved = false;
+    mayBeModified = !isScalar(value);
+    validatedValue = null;
+    try {
+      CodedValue coded =
+          mayBeModified && savedByteCount < MAX_SAVED_BYTES ? tryEncode(value) : null;
+      if (coded != null) {
+        savedByteCount += coded.bytes().length;
+        mayBeModified = !coded.isPlain();
+        validatedValue = mayBeModified ? coded.bytes() : null;
+      }
+    } catch (Exception e) {
+      // The write has taken effect, so no catch may continue with a partly realized sequence.
+      realizationFailure = e;
+    }
+  }
+
+  /** Undoes what a failed operation on an atom with a validator has modified in place. */
+  void restoreValidatedValue() {
+    byte[] bytes = validatedValue != null ? validatedValue : encodedValue;
+    if (kind == ObjectKind.ATOM && hasValidator() && isValueDecoded && bytes != null) {
+      isValueRestored = true;
+      isValueDecoded = false;
+      value = null;
+      encodedValue = bytes;
+      latestReader = null;
+    }
+  }
+
+  /** Validates an atom again if its value may have been modified after its last operation. */
+  void validateModifiedValue() throws Exception {
+    if (realizationFailure != null) {
+      throw realizationFailure;
+    } else if (mayBeModified && encodedValue == null && hasValidator()) {
+      CodedValue coded = encodeValue();
+      if (!coded.isPlain() && !Arrays.equals(validatedValue, coded.bytes())) {
+        validate(value);
+      }
+    }
+  }
+
+  int getWriteCount() {
+    return writeCount;
   }
 
   private @Nullable Object invokeWithValidatorBindings(@Nullable Object candidate) {
@@ -311,7 +428,7 @@ final class ObjectState {
 
   /** Returns whether the run has set the value to {@code candidate} itself. */
   boolean hasNewValue(@Nullable Object candidate) {
-    return isValueChanged && isSame(value, candidate);
+    return isValueChanged && encodedValue == null && isSame(value, candidate);
   }
 
   CodedValue encodeValue() {

@@ -79,6 +79,10 @@ final class Transaction {
     } else {
       throw new IllegalArgumentException("the target of " + procedure + " is no atom or ref");
     }
+    List<ObjectState> states = workingSet.getStates();
+    for (int index = 0; index < states.size(); index++) {
+      states.get(index).validateModifiedValue();
+    }
     Evaluation outcome = findOverridingOutcome();
     if (outcome != null) {
       return outcome;
@@ -186,7 +190,20 @@ final class Transaction {
 
   @Nullable Object readValue(ReferenceHandle<?> target) {
     ObjectState state = findPresentState(target);
-    return state == null ? workingSet.readSubstituteValue() : state.getValue();
+    StoredCodeAccess access = StoredCodeAccess.findCurrent(runtime);
+    if (access == null) {
+      return state == null ? workingSet.readSubstituteValue() : state.getValue();
+    }
+    return state == null ? access.read(workingSet::readSubstituteValue) : access.readValue(state);
+  }
+
+  @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target) {
+    ObjectState state = findPresentState(target);
+    if (state == null) {
+      return null;
+    }
+    StoredCodeAccess access = StoredCodeAccess.findCurrent(runtime);
+    return access == null ? state.getMetadata() : (IPersistentMap) access.read(state::getMetadata);
   }
 
   /** Returns the state of {@code target}, or null if the run has missed its key. */
@@ -198,7 +215,41 @@ final class Transaction {
     return state;
   }
 
-  @Nullable Object execute(
+  /** Runs a {@code procedure} that shipped code has called on a handle. */
+  @Nullable Object executeNested(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    StoredCodeAccess access = StoredCodeAccess.findCurrent(runtime);
+    if (access == null) {
+      return executeRecoverably(procedure, target, arguments);
+    }
+    @Nullable Object[] converted = access.convertArguments(procedure, arguments);
+    return access.read(() -> executeRecoverably(procedure, target, converted));
+  }
+
+  /** The caller continues with the objects that it has passed, also after it catches a failure. */
+  private @Nullable Object executeRecoverably(
+      Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
+    if (target.getKind() != ObjectKind.ATOM) {
+      return execute(procedure, target, arguments);
+    }
+    Object result;
+    try {
+      result = execute(procedure, target, arguments);
+    } catch (Throwable thrown) {
+      ObjectState state = workingSet.findUsedState(target.getObjectName());
+      if (state != null) {
+        state.restoreValidatedValue();
+      }
+      throw thrown;
+    }
+    ObjectState state = workingSet.findUsedState(target.getObjectName());
+    if (state != null) {
+      state.saveValidatedValue();
+    }
+    return result;
+  }
+
+  private @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object[] arguments) {
     workingSet.checkForeignUse(
         target.getObjectName(), /* isChange= */ procedure != Procedure.ENSURE);
@@ -306,10 +357,11 @@ final class Transaction {
       ObjectState state, @Nullable Object[] arguments, boolean returnsOldValue) {
     while (true) {
       Object oldValue = state.getValue();
+      int writeCount = state.getWriteCount();
       Object newValue = invokeUpdate(oldValue, arguments);
       state.validate(newValue);
       // As in Clojure, a function that itself writes the atom runs again.
-      if (ObjectState.isSame(oldValue, state.getValue())) {
+      if (state.getWriteCount() == writeCount || ObjectState.isSame(oldValue, state.getValue())) {
         state.setValue(newValue);
         return returnsOldValue ? Tuple.create(oldValue, newValue) : newValue;
       }
@@ -376,8 +428,7 @@ final class Transaction {
 
   /** Calls the function {@code arguments[0]} with {@code value} and the further arguments. */
   @SuppressWarnings({"unchecked", "NullAway"})
-  private static @Nullable Object invokeUpdate(
-      @Nullable Object value, @Nullable Object[] arguments) {
+  static @Nullable Object invokeUpdate(@Nullable Object value, @Nullable Object[] arguments) {
     if (!(arguments[0] instanceof IFn function)) {
       return ((UpdateFunction<Object>) arguments[0]).apply(value);
     }

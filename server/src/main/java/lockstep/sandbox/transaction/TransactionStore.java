@@ -78,8 +78,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
 
   @Override
   public @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target) {
-    ObjectState state = getTransaction().findPresentState(target);
-    return state == null ? null : state.getMetadata();
+    return getTransaction().readMetadata(target);
   }
 
   @Override
@@ -92,7 +91,7 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
   public @Nullable Object execute(
       Procedure procedure, ReferenceHandle<?> target, @Nullable Object... arguments) {
     try {
-      return getTransaction().execute(procedure, target, arguments);
+      return getTransaction().executeNested(procedure, target, arguments);
     } catch (RuntimeException e) {
       throw abortIfRefusal(e);
     }

@@ -135,7 +135,8 @@ final class WorkingSet {
     return latestPresentState == null ? null : latestPresentState.getValue();
   }
 
-  private @Nullable ObjectState findUsedState(ObjectName name) {
+  /** Returns the state of {@code name} if the run has used it. */
+  @Nullable ObjectState findUsedState(ObjectName name) {
     if (statesByName != null) {
       return statesByName.get(name);
     }
