@@ -143,7 +143,7 @@ final class ForceCommand extends AdminCommand {
     }
     if (!losses.getUninspectedShards().isEmpty()) {
       output.printf(
-          "%nThe topics and moved keys of shards %s were not checked, because their copies are"
+          "%nThe topics and moved keys of shards %s were not fully checked, because copies are"
               + " loading, or on servers of an earlier release.%n",
           losses.getUninspectedShards());
     }

@@ -69,7 +69,7 @@ public final class ClusterMove {
         List<LostRange> ranges = scanner.findDamage(extent);
         if (!ranges.isEmpty()) {
           throw new IOException(
-              "the topic file %s is missing, truncated or damaged at offset %d: copy it again"
+              "the topic file %s is missing, truncated or damaged at offset %d: copy it again. If the original is damaged too, first run the cluster on the originals until `status` is healthy"
                   .formatted(scanner.getFileName(extent.segmentId()), ranges.get(0).position()));
         }
       }

@@ -45,7 +45,10 @@ public final class RecoveryLosses {
     return List.copyOf(keyLosses);
   }
 
-  /** Returns the shards whose copy is not loaded, or is on a server of an earlier release. */
+  /**
+   * Returns the shards with a copy that matters, but is not loaded or is on a server of an earlier
+   * release.
+   */
   public List<Integer> getUninspectedShards() {
     return List.copyOf(uninspectedShards);
   }
@@ -59,6 +62,9 @@ public final class RecoveryLosses {
     BlockSalvage salvage = new BlockSalvage(connections, source, history);
     List<DamagedRange> lostRanges = salvage.repairBlocks(/* isDryRun= */ true);
     topicLosses.addAll(BlockSalvage.describeLosses(lostRanges));
+    if (!lostRanges.isEmpty() && !history.stream().allMatch(connections::canInspect)) {
+      uninspectedShards.add(source.shard());
+    }
     salvages.add(salvage);
   }
 
