@@ -79,6 +79,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
           throw new AssertionError("the connection ended: " + closeReason.join());
         }
       } else if (!(message instanceof ServerMessage.ClusterView
+          || message instanceof ServerMessage.ClusterVersion
           || message instanceof ServerMessage.GatewayStatus
           || message instanceof ServerMessage.Committed
           || message instanceof ServerMessage.HeartbeatReply
