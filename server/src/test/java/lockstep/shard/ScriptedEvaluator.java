@@ -205,13 +205,16 @@ final class ScriptedEvaluator implements Evaluator {
     }
 
     String requestClass() {
-      throw new Abort(
-          new Evaluation.Failed(
-              new Result.Failed(FailureKind.FUNCTION_REJECTED, "missing class", new byte[1])));
+      return abortRun(
+          new Result.Failed(FailureKind.FUNCTION_REJECTED, "missing class", new byte[1]));
     }
 
     String fail(FailureKind kind) {
-      throw new Abort(new Evaluation.Failed(new Result.Failed(kind, "scripted failure")));
+      return abortRun(new Result.Failed(kind, "scripted failure"));
+    }
+
+    private String abortRun(Result.Failed failure) {
+      throw new Abort(new Evaluation.Failed(failure));
     }
 
     private StoredObject findObject(ObjectName name) {
