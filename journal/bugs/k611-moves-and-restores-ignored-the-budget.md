@@ -10,4 +10,4 @@
 
 **Cost.** A repair or a drain waits for room, also in a cluster that is at its budget all the time. A restore checks disks only if all servers support version 5.
 
-**Test.** `EarlyDeletionTest.addedServerGetsOnlyTheReplicasThatItsBudgetTakes` and `BackupCommandTest.restoreRefusesAServerThatIsTooSmallForTheTopics` failed without the fix.
+**Test.** `EarlyDeletionTest.addedServerGetsOnlyTheReplicasThatItsBudgetTakes` failed without the fix. `BackupCommandTest.restoreRefusesAServerThatIsTooSmallForTheTopics` covers the restore, and was not run without it.

@@ -61,7 +61,7 @@ final class NextRelease {
               "private boolean hasGreeted;"),
           appendText(
               "shard.leader.LeaderDispatcher",
-              "raiseVersion(term.context.getClusterVersion());",
+              "term.timers.runDueTimers();",
               """
               if (state.version >= NEXT && !hasGreeted) {
                 hasGreeted = true;
