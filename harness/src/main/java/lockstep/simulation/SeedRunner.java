@@ -1,6 +1,7 @@
 package lockstep.simulation;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -9,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import lockstep.simulation.cluster.ReachedLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on several threads. */
@@ -20,6 +22,7 @@ final class SeedRunner {
   private final LongAdder virtualMicros = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
   private final LongAdder operationCount = new LongAdder();
+  private final Map<ReachedLimit, Integer> seedCountsByLimit = new ConcurrentSkipListMap<>();
   private final long startNanos = System.nanoTime();
   private final int threadCount;
   private final int maxFailureCount;
@@ -62,9 +65,15 @@ final class SeedRunner {
       virtualMicros.add(TimeUnit.NANOSECONDS.toMicros(summary.virtualNanos()));
       eventCount.add(summary.eventCount());
       operationCount.add(summary.committedOperationCount());
+      summary.reachedLimits().forEach(limit -> seedCountsByLimit.merge(limit, 1, Integer::sum));
     } catch (RuntimeException | Error e) {
       failures.put(seed, e);
     }
+  }
+
+  /** Returns how many passed seeds have reached each limit. */
+  Map<ReachedLimit, Integer> getSeedCountsByLimit() {
+    return seedCountsByLimit;
   }
 
   String formatTotals() {

@@ -26,7 +26,13 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seeds", paramLabel = "N", description = "Number of seeds to run.")
   long seedCount = 1000;
 
-  @Option(names = "--first-seed", paramLabel = "S", description = "The first seed.")
+  @Option(
+      names = "--first-seed",
+      paramLabel = "S",
+      description =
+          "The first seed. Seeds from "
+              + Simulation.FIRST_SMALL_LIMITS_SEED
+              + " on have small limits.")
   long firstSeed = 1;
 
   @Option(names = "--threads", paramLabel = "T", description = "Seeds to run in parallel.")
@@ -61,6 +67,9 @@ public final class SimulateCommand implements Callable<Integer> {
         });
     if (!failures.isEmpty() && !isTracing) {
       output.println("replay with: simulate --trace --first-seed " + failures.firstKey());
+    }
+    if (!runner.getSeedCountsByLimit().isEmpty()) {
+      output.println("seeds that reached each limit: " + runner.getSeedCountsByLimit());
     }
     output.println(runner.formatTotals());
     return failures.isEmpty() ? 0 : 1;

@@ -2,10 +2,13 @@ package lockstep.simulation;
 
 import static lockstep.simulation.environment.Scheduler.SECOND;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import lockstep.checker.HistoryEvent;
 import lockstep.shard.ShardStatistics;
 import lockstep.simulation.cluster.ClusterProfile;
+import lockstep.simulation.cluster.ReachedLimit;
+import lockstep.simulation.cluster.ScaledLimits;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs production servers and clients under faults, on one thread, as a function of one seed. */
 public final class Simulation {
+  /** The seeds from this one on have {@link ScaledLimits}. */
+  static final int FIRST_SMALL_LIMITS_SEED = 1_000_000_000;
+
   /** Virtual time that each step after the end of the faults may take, with default timeouts. */
   private static final long PROGRESS_TIMEOUT = 30 * SECOND;
 
@@ -39,7 +45,11 @@ public final class Simulation {
    * @param fingerprint a hash of the whole execution, equal for equal seeds
    */
   public record Summary(
-      long fingerprint, long virtualNanos, long eventCount, long committedOperationCount) {}
+      long fingerprint,
+      long virtualNanos,
+      long eventCount,
+      long committedOperationCount,
+      Set<ReachedLimit> reachedLimits) {}
 
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
@@ -71,6 +81,9 @@ public final class Simulation {
   public static Summary runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     Scheduler scheduler = new Scheduler(seed, traceOutput);
     Simulation simulation = new Simulation(scheduler, ClusterProfile.drawProfile(scheduler), 0);
+    if (seed >= FIRST_SMALL_LIMITS_SEED) {
+      simulation.cluster.scaleLimits(ScaledLimits.drawLimits(scheduler));
+    }
     simulation.cluster.createCluster();
     CapturedBackup backup = simulation.runWorkloads().findLastBackup();
     if (backup != null) {
@@ -98,7 +111,8 @@ public final class Simulation {
         scheduler.getFingerprint(),
         scheduler.getTime(),
         scheduler.getEventCount(),
-        simulation.committedOperationCount);
+        simulation.committedOperationCount,
+        simulation.cluster.getReachedLimits());
   }
 
   /** Runs workloads until one has lost no write, and returns that one. */
@@ -133,8 +147,15 @@ public final class Simulation {
   }
 
   private SimulatedWorkload createWorkload() {
-    return new SimulatedWorkload(
-        scheduler, network, cluster.getAddresses(), progressTimeout, generation++);
+    SimulatedWorkload workload =
+        new SimulatedWorkload(
+            scheduler, network, cluster.getAddresses(), progressTimeout, generation++);
+    ScaledLimits limits = cluster.findScaledLimits();
+    if (limits != null) {
+      workload.scaleLimits(
+          limits.maxValueBytes(), limits.queues().maxRemoteBytes(), cluster.getProfile().shardCount());
+    }
+    return workload;
   }
 
   /** Restores {@code backup} under faults, and checks its keys and channels. */

@@ -19,6 +19,9 @@
  * use three topics with blocks of a few values. In a quarter the clients have certificates, and one
  * principal's grant and a quota change three times under faults.
  *
+ * <p>Seeds from 1,000,000,000 on also draw {@code ScaledLimits}, which {@code BulkWorkload} reaches
+ * and {@code LimitCheckingLeader} checks.
+ *
  * <h2>Checks during the faults</h2>
  *
  * <ul>
@@ -29,7 +32,8 @@
  *   <li>In 30% of the seeds, every backup and every snapshot that completes is a strictly
  *       serializable read of all keys.
  *   <li>In 10% of the seeds without a spare server, a second server restarts with a proof while a
- *       minority is down, and all shards must resume.
+ *       minority is down, and all shards must resume. With small limits, the minority can be
+ *       stalled.
  *   <li>After a rollback in place, the server discards its files if a peer had seen a later write.
  *       If its host stayed up, it does so without any peer.
  *   <li>While one gateway is dead, frozen or cut off for 6 to 9 s, no taker loses a value, even if

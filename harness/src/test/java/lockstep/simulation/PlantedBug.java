@@ -9,16 +9,19 @@ import java.util.List;
  *
  * @param className the class to change, without the leading {@code lockstep.}
  * @param original source text that occurs once in the file; white space does not matter
- * @param needsContention whether only a run of {@code simulate contention} without faults shows it
+ * @param load the runs of the simulator that show it
  */
 record PlantedBug(
-    String description,
-    String className,
-    String original,
-    String replacement,
-    boolean needsContention) {
+    String description, String className, String original, String replacement, Load load) {
+  enum Load {
+    ORDINARY_SEEDS,
+    SMALL_LIMITS,
+    /** A run of {@code simulate contention} without faults. */
+    CONTENTION
+  }
+
   PlantedBug(String description, String className, String original, String replacement) {
-    this(description, className, original, replacement, false);
+    this(description, className, original, replacement, Load.ORDINARY_SEEDS);
   }
 
   /** Compiles a changed copy of the source file into {@code outputDirectory}. */

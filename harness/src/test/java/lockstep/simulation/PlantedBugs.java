@@ -1,6 +1,7 @@
 package lockstep.simulation;
 
 import java.util.List;
+import lockstep.simulation.PlantedBug.Load;
 
 /** The protocol bugs that the simulator must catch. */
 final class PlantedBugs {
@@ -316,13 +317,13 @@ final class PlantedBugs {
             "shard.leader.transaction.coordinator.CoordinatorLeader",
             "sequencer.handleVote(attempt, vote.rank());",
             "abortAttempt(attempt, null);",
-            true),
+            Load.CONTENTION),
         new PlantedBug(
             "shard 0 coordinates the transactions of all busy keys",
             "shard.leader.ordering.CoordinatorSelector",
             "return leadingKey.isPutKey() ? leadingKey.shard() : term.findOwner(leadingKey.name());",
             "return 0;",
-            true),
+            Load.CONTENTION),
         new PlantedBug(
             "a transaction acknowledges a revoked delivery",
             "shard.leader.transaction.coordinator.TransactionView",
@@ -582,6 +583,36 @@ final class PlantedBugs {
             "transactions wait in their queues for a dead shard",
             "replica.leader.Leadership",
             "|| context.getServices().reachability().isReachable(otherShard)",
-            "|| true"));
+            "|| true"),
+        new PlantedBug(
+            "the waiters that one input resumes share an entry",
+            "shard.leader.term.Term",
+            "context.closeEntry();",
+            "",
+            Load.SMALL_LIMITS),
+        new PlantedBug(
+            "a grant carries all values for which its coordinator has reserved memory",
+            "shard.leader.transaction.participant.ClaimReader",
+            "Math.min(maxValueBytes, term.limits.maxRemoteBytes())",
+            "maxValueBytes",
+            Load.SMALL_LIMITS),
+        new PlantedBug(
+            "a leader drops its tick while inputs wait",
+            "replica.leader.Leadership",
+            "waitingInputs.addTick(shardLeader::handleTick);",
+            "",
+            Load.SMALL_LIMITS),
+        new PlantedBug(
+            "a granted attempt runs although its outbox is full",
+            "shard.leader.transaction.coordinator.CoordinatorLeader",
+            "sequencer.hasFullOutbox(attempt)",
+            "false",
+            Load.SMALL_LIMITS),
+        new PlantedBug(
+            "a replica with a restart proof waits for the longest reported log",
+            "replica.recovery.RecoveryGate",
+            "|| (isOpen() && hasProvenMajority && hasTimeoutPassed)",
+            "",
+            Load.SMALL_LIMITS));
   }
 }

@@ -78,13 +78,17 @@ class PlantedBugsTest {
       throws IOException, InterruptedException {
     Path classDirectory = Files.createDirectory(directory.resolve("classes"));
     bug.compileInto(classDirectory);
-    if (bug.needsContention()) {
+    if (bug.load() == PlantedBug.Load.CONTENTION) {
       return SHORT_SEARCH.runSimulator(classDirectory, CONTENTION_OPTIONS);
     }
-    String output = SHORT_SEARCH.searchSeeds(classDirectory, 1, SHORT_SEED_COUNT);
+    int offset =
+        bug.load() == PlantedBug.Load.SMALL_LIMITS ? Simulation.FIRST_SMALL_LIMITS_SEED : 0;
+    String output = SHORT_SEARCH.searchSeeds(classDirectory, offset + 1, offset + SHORT_SEED_COUNT);
     if (output.endsWith(SimulatorJvm.SUCCESS)) {
       synchronized (LONG_SEARCH) {
-        output = LONG_SEARCH.searchSeeds(classDirectory, SHORT_SEED_COUNT + 1, MAX_SEED_COUNT);
+        output =
+            LONG_SEARCH.searchSeeds(
+                classDirectory, offset + SHORT_SEED_COUNT + 1, offset + MAX_SEED_COUNT);
       }
     }
     Matcher failure = Pattern.compile("seed (\\d+) failed: ").matcher(output);

@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import lockstep.checker.EvictionChecker.TimedLog;
 import lockstep.checker.ShardLog;
 import lockstep.checker.StreamBuffer;
@@ -32,6 +34,11 @@ final class ReplicaComparator {
   final LeaderActivity leaderActivity = new LeaderActivity();
   final StreamBuffer snapshotBuffer = new StreamBuffer();
   final RandomMoves randomMoves;
+  final Set<ReachedLimit> reachedLimits = EnumSet.noneOf(ReachedLimit.class);
+
+  /** Null if the servers have the limits of the product. */
+  @Nullable ScaledLimits limits;
+
   private final Scheduler scheduler;
   private final Long2ObjectMap<Change> changesByLogHash = new Long2ObjectOpenHashMap<>();
   private final Map<Long, byte[]> seedsByLogHash = new HashMap<>();

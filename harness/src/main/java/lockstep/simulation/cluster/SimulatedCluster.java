@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -158,6 +159,22 @@ public final class SimulatedCluster {
 
   public long getProgressTimeout() {
     return progressTimeout;
+  }
+
+  /** Must precede the start of the servers. */
+  public void scaleLimits(ScaledLimits limits) {
+    scheduler.trace(limits);
+    comparator.limits = limits;
+    network.setMaxFrameBytes(limits.getMaxFrameBytes());
+  }
+
+  /** Returns null if the servers have the limits of the product. */
+  public @Nullable ScaledLimits findScaledLimits() {
+    return comparator.limits;
+  }
+
+  public Set<ReachedLimit> getReachedLimits() {
+    return comparator.reachedLimits;
   }
 
   public RandomMoves getRandomMoves() {

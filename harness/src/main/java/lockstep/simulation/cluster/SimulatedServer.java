@@ -22,6 +22,7 @@ import lockstep.environment.NodeOptions;
 import lockstep.environment.ResourceLimits;
 import lockstep.evaluation.StalledCalls;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.QueueLimits;
 import lockstep.node.Node;
 import lockstep.node.PendingStop;
 import lockstep.shard.StateMachine;
@@ -348,7 +349,11 @@ public final class SimulatedServer {
             .limit(1 + scheduler.getRandom().nextInt(profile.maxLoopCount()))
             .toList();
     ProcessSupervisor supervisor = new ProcessSupervisor(started);
-    memory = options.limits().createMemoryBudget();
+    memory =
+        new MemoryBudget(
+            options.limits().heapBytes(),
+            options.limits().maxStateBytes(),
+            comparator.limits == null ? QueueLimits.DEFAULTS : comparator.limits.queues());
     networkLoop = started.createLoop();
     NodeEnvironment environment =
         new NodeEnvironment(
@@ -459,6 +464,7 @@ public final class SimulatedServer {
           shard,
           host.toString(),
           position,
+          options.timeouts().getShardTickNanos(),
           used -> stateMachines.put(shard, used));
     }
   }

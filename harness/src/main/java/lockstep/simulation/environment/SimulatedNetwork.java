@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import lockstep.transport.Address;
+import lockstep.transport.Connection;
 import lockstep.transport.ConnectionHandler;
 import lockstep.transport.EventLoop;
 import lockstep.transport.Network;
@@ -24,6 +25,7 @@ public final class SimulatedNetwork {
 
   final Scheduler scheduler;
   final long socketBufferBytes;
+  int maxFrameBytes = Connection.MAX_FRAME_BYTES;
   private final long minLatency;
   private final long maxLatency;
   private final Map<String, Host> hosts = new HashMap<>();
@@ -41,6 +43,10 @@ public final class SimulatedNetwork {
     this.minLatency = minLatency;
     this.maxLatency = maxLatency;
     this.socketBufferBytes = socketBufferBytes;
+  }
+
+  public void setMaxFrameBytes(int bytes) {
+    maxFrameBytes = bytes;
   }
 
   public Host addHost(String name) {

@@ -76,6 +76,10 @@ public final class Socket implements Connection {
 
   @Override
   public void send(byte[] frame, int length) {
+    if (length > network.maxFrameBytes) {
+      throw new IllegalArgumentException(
+          "frame length " + length + " exceeds the limit of " + network.maxFrameBytes + " bytes");
+    }
     if (!isClosed) {
       byte[] packet = new byte[length + PADDING_BYTES];
       System.arraycopy(frame, 0, packet, 0, length);

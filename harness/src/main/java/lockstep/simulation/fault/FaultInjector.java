@@ -38,6 +38,8 @@ public final class FaultInjector {
   private final DiskFaults diskFaults;
   private final FaultMix mix;
   private final CommandRunner commands;
+  private final boolean hasSmallLimits;
+  private long nextOverloadTime;
 
   /** Creates an injector for {@code cluster}, whose servers must be running. */
   public FaultInjector(
@@ -53,6 +55,7 @@ public final class FaultInjector {
     diskFaults = new DiskFaults(context, networkFaults);
     mix = new FaultMix(scheduler, processFaults, networkFaults, diskFaults);
     commands = new CommandRunner(context, network);
+    hasSmallLimits = cluster.findScaledLimits() != null;
   }
 
   /** Creates the cluster from {@code backup} under faults, and then ends them all. */
@@ -121,6 +124,10 @@ public final class FaultInjector {
     double observedDamageProbability = scheduler.drawBoolean(0.2) ? 0.1 : 0;
     while (scheduler.getTime() < endTime) {
       scheduler.runFor(scheduler.drawLogUniform(maxInterval / 32, maxInterval));
+      if (hasSmallLimits && scheduler.getTime() >= nextOverloadTime) {
+        OverloadFault.startOverload(context);
+        nextOverloadTime = scheduler.getTime() + scheduler.drawLogUniform(SECOND, 4 * SECOND);
+      }
       if (scheduler.drawBoolean(0.3)) {
         diskFaults.captureImage(context.selectServer());
       }
@@ -158,9 +165,12 @@ public final class FaultInjector {
       MajorityLossFault.runOutage(context);
     }
     if (context.cluster.getServers().size() == profile.replicaCount()
-        && profile.replicaCount() >= 3
-        && scheduler.drawBoolean(0.1)) {
-      SecondRestartFault.runOutage(context);
+        && profile.replicaCount() >= 3) {
+      if (scheduler.drawBoolean(0.1)) {
+        SecondRestartFault.runOutage(context);
+      } else if (hasSmallLimits && scheduler.drawBoolean(0.5)) {
+        SecondRestartFault.runStall(context, networkFaults);
+      }
     }
   }
 }

@@ -33,7 +33,9 @@ public final class SimulatedWorkload {
   private final @Nullable TopicWorkload topics;
   private final @Nullable AccessWorkload access;
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private final int generation;
   private @Nullable BackupClient backups;
+  private @Nullable BulkWorkload bulk;
   private long commonFaultEndTime;
 
   /**
@@ -51,11 +53,26 @@ public final class SimulatedWorkload {
     this.network = network;
     this.serverAddresses = serverAddresses;
     this.progressTimeout = progressTimeout;
+    this.generation = generation;
     profile = new WorkloadProfile(scheduler, generation);
     history = new HistoryRecorder(scheduler, generation);
     topics = TopicWorkload.drawWorkload(scheduler, generation, progressTimeout);
     access = AccessWorkload.drawWorkload(scheduler, generation);
     scheduler.trace("workload", profile);
+  }
+
+  /** Fits the values to small limits, and enables {@link #startBulkBurst}. */
+  public void scaleLimits(int maxValueBytes, int maxTransactionBytes, int shardCount) {
+    profile.limitTransactionBytes(maxTransactionBytes);
+    bulk = new BulkWorkload(scheduler, generation, shardCount, maxValueBytes);
+  }
+
+  /** Makes a random client start many operations with the largest values. */
+  public void startBulkBurst() {
+    List<SimulatedClient> activeClients = getActiveClients();
+    if (bulk != null && !activeClients.isEmpty()) {
+      bulk.startBurst(scheduler.drawElement(activeClients).context);
+    }
   }
 
   public List<HistoryEvent> getHistory() {
@@ -134,6 +151,9 @@ public final class SimulatedWorkload {
     profile.channels.forEach(first.channels::createChannel);
     if (access != null) {
       new AccessActions(first, access).changeChannel(/* isCreation= */ true);
+    }
+    if (bulk != null) {
+      bulk.createObjects(first.context);
     }
     waitForOperations();
     if (topics != null) {

@@ -63,6 +63,9 @@ final class WorkloadProfile {
     }
   }
 
+  /** A transaction reads up to 32 values, and each has a header. */
+  private static final int PADDING_DIVISOR = 48;
+
   final String namePrefix;
   final List<Key> keys;
   final List<Channel> channels;
@@ -79,7 +82,7 @@ final class WorkloadProfile {
   private final double delayedPutProbability;
   private final int orderingKeyCount;
   private final int bundleCount;
-  private final int maxPaddingBytes;
+  private int maxPaddingBytes;
   private final Map<Long, Integer> paddingBytesByOperation = new HashMap<>();
 
   /** The profiles of one cluster differ in {@code generation}, and so in all their names. */
@@ -167,6 +170,11 @@ final class WorkloadProfile {
     }
     byte marker = random.nextInt(50) == 0 ? ProgramEvaluator.REFUSED_BUNDLE_MARKER : 0;
     return new byte[] {marker, (byte) random.nextInt(bundleCount)};
+  }
+
+  /** Keeps the values that one transaction reads below {@code maxBytes} in all. */
+  void limitTransactionBytes(int maxBytes) {
+    maxPaddingBytes = Math.min(maxPaddingBytes, maxBytes / PADDING_DIVISOR);
   }
 
   int drawPaddingBytes(long operationId) {
