@@ -3,6 +3,7 @@ package lockstep.shard.leader.channel;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import lockstep.protocol.Operation;
 import lockstep.shard.channel.Channel;
@@ -57,11 +58,11 @@ final class ReservationWaits {
 
   /** In each queue, no waiter can continue before the first. */
   private static final class Queues {
-    final TreeSet<Waiter> puts = new TreeSet<>(WAITER_ORDER);
-    final TreeSet<Waiter> polls = new TreeSet<>(WAITER_ORDER);
+    final NavigableSet<Waiter> puts = new TreeSet<>(WAITER_ORDER);
+    final NavigableSet<Waiter> polls = new TreeSet<>(WAITER_ORDER);
     boolean isResumptionScheduled;
 
-    TreeSet<Waiter> getQueue(Waiter waiter) {
+    NavigableSet<Waiter> getQueue(Waiter waiter) {
       return waiter.isPoll ? polls : puts;
     }
 
@@ -139,7 +140,7 @@ final class ReservationWaits {
     }
   }
 
-  private static void resumeWaiters(TreeSet<Waiter> queue) {
+  private static void resumeWaiters(NavigableSet<Waiter> queue) {
     while (!queue.isEmpty() && !queue.first().mustWait()) {
       Waiter waiter = queue.first();
       waiter.stop();
