@@ -267,7 +267,9 @@ class JavaLambdaTest {
   }
 
   private static final class BrokenFees {
-    static final long FEE = Long.parseLong("none");
+    static {
+      Registry.baseFee = Long.parseLong("none");
+    }
 
     static long getFee() {
       return 1;
