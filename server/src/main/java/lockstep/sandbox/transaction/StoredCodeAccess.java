@@ -31,11 +31,13 @@ record StoredCodeAccess(StoredCode code, ValueCodec caller) {
   }
 
   /** Returns the {@code arguments} of the stored code as the call would have passed them. */
+  @SuppressWarnings("NullAway") // NullAway ignores the nullable type argument of the lambda.
   @Nullable Object[] convertArguments(Procedure procedure, @Nullable Object[] arguments) {
     @Nullable Object[] converted = arguments.clone();
     switch (procedure) {
       case SWAP, SWAP_VALUES, SWAP_VOID, ALTER, COMMUTE, ALTER_METADATA -> {
-        return new Object[] {(UpdateFunction<@Nullable Object>) value -> update(value, arguments)};
+        UpdateFunction<@Nullable Object> function = value -> update(value, arguments);
+        return new Object[] {function};
       }
       default -> {
         for (int index = 0; index < arguments.length; index++) {
