@@ -110,6 +110,7 @@ public final class MemoryBudget {
 
   private final Map<Use, MemoryPool> pools = new EnumMap<>(Use.class);
   private final long stateCeilingBytes;
+  private final WindowPool windows;
   private final QueueLimits queueLimits;
 
   /** {@code maxStateBytes} limits {@link Use#STATE}; the others are shares of {@code heapBytes}. */
@@ -125,10 +126,16 @@ public final class MemoryBudget {
           use,
           new MemoryPool(use == Use.STATE ? maxStateBytes : heapBytes / 100 * use.heapPercent));
     }
+    windows = new WindowPool(getPool(Use.STATE));
   }
 
   public QueueLimits getQueueLimits() {
     return queueLimits;
+  }
+
+  /** Returns the part of {@link Use#STATE} for the windows of subscriptions. */
+  public WindowPool getWindowPool() {
+    return windows;
   }
 
   @SuppressWarnings("NullAway") // Every use has a pool.

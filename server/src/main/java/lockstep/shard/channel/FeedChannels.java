@@ -53,6 +53,12 @@ public final class FeedChannels {
     return channel.queue.countValues() + channel.queue.countWithheldValues();
   }
 
+  /** Returns whether a take waits for a value that {@code channel} lacks, and has had no notice. */
+  public static boolean hasStarvingTake(Channel channel) {
+    return !channel.hasQueuedValue()
+        && (channel.totalDemand > 0 || !channel.parkedAwaits.isEmpty());
+  }
+
   public static long getHighestDeliveredId(Channel channel) {
     return channel.highestDeliveredId;
   }

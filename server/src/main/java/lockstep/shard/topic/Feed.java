@@ -210,14 +210,15 @@ public final class Feed {
 
   /**
    * Returns the command that continues this feed with {@code blocks} of {@link #findNextRange}.
-   * During a seek it only skips values. If {@link #nextMillis} does not suit the next value, it
-   * only corrects that.
+   * Only its first value may exceed {@code maxBytes}. During a seek it only skips values. If {@link
+   * #nextMillis} does not suit the next value, it only corrects that.
    */
-  public TopicCommand.FeedFromFile createRefill(List<TopicBlock> blocks, long nowMillis) {
+  public TopicCommand.FeedFromFile createRefill(
+      List<TopicBlock> blocks, long maxBytes, long nowMillis) {
     long maxSpanMillis =
         Math.max(ArrivalTimes.RESOLUTION_MILLIS, (nowMillis - nextMillis) / AGE_PER_REFILL_SPAN);
     List<byte[]> values = new ArrayList<>();
-    long roomBytes = countRoomBytes();
+    long roomBytes = Math.min(maxBytes, countRoomBytes());
     long offset = nextOffset;
     long millis = nextMillis;
     int nextPosition = position;

@@ -5,6 +5,7 @@ import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
 import lockstep.memory.MemoryPool;
+import lockstep.memory.WindowPool;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -41,6 +42,7 @@ public final class LeaderMemory {
   public final MemoryAccount grantedValues;
   public final MemoryAccount watchEvents;
   public final MemoryAccount cuts;
+  public final WindowPool.Account windows;
   private final MemoryAccount results;
   private final MemoryAccount absentResults;
   private final MemoryAccount watchHistory;
@@ -69,6 +71,7 @@ public final class LeaderMemory {
     grantedValues = budget.openAccount(Use.GRANTED_VALUES);
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
     cuts = budget.openAccount(Use.SNAPSHOTS);
+    windows = budget.getWindowPool().openAccount();
     results = budget.openAccount(Use.RESULTS);
     absentResults = budget.openAccount(Use.ABSENT_RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
@@ -95,6 +98,7 @@ public final class LeaderMemory {
             absentResults,
             watchHistory)
         .forEach(MemoryAccount::close);
+    windows.close();
   }
 
   /** Returns whether the state is so near its limit that caches in it should shrink. */

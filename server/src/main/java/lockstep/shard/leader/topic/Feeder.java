@@ -7,9 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lockstep.memory.WindowPool;
+import lockstep.memory.WindowPool.Need;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.TopicName;
 import lockstep.shard.channel.Channel;
+import lockstep.shard.channel.FeedChannels;
 import lockstep.shard.leader.session.RunningRequest;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.state.Command;
@@ -21,9 +24,9 @@ import lockstep.storage.TopicBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the windows of feeds filled while they have takers, within the {@link WindowBudget}. It
- * reads files off the loop, and logs the values that it has read. Reads that reduce a lag are
- * paced, so that they delay no other work. Polls and seeks do not wait for that.
+ * Keeps the windows of feeds filled while they have takers, within the {@link WindowBudget} and the
+ * {@link WindowPool}. It reads files off the loop, and logs the values that it has read. Reads that
+ * reduce a lag are paced, so that they delay no other work. Polls and seeks do not wait for that.
  */
 final class Feeder {
   /** A smaller value is charged as this, because its delivery takes as much CPU time. */
@@ -70,16 +73,18 @@ final class Feeder {
   private final Term term;
   private final TopicTable table;
   private final WindowBudget budget;
+  private final WindowPool.Account pool;
   private final Map<ObjectName, Set<WaitingPoll>> pollsByFeed = new HashMap<>();
   private final Map<ObjectName, RefillQueue> queuesBySubscription = new HashMap<>();
 
   /** For each feed, the count of its unfed values after its last read. */
   private final Map<ObjectName, Long> unfedCountsByFeed = new HashMap<>();
 
-  Feeder(Term term, TopicTable table) {
+  Feeder(Term term, TopicTable table, WindowBudget budget) {
     this.term = term;
     this.table = table;
-    budget = new WindowBudget(term, table);
+    this.budget = budget;
+    pool = term.memory.windows;
   }
 
   /**
@@ -95,6 +100,9 @@ final class Feeder {
 
   /** Reacts to a change of feed {@code name}. A listener may call it. */
   void checkFeed(ObjectName name) {
+    if (pool.hasWaiters()) {
+      budget.measureWindow(name);
+    }
     Feed feed = table.findFeed(name);
     boolean needsTurn =
         (feed != null && needsRefill(feed))
@@ -107,10 +115,7 @@ final class Feeder {
     if (needsTurn) {
       queuesBySubscription.computeIfAbsent(subscription, RefillQueue::new).feeds.add(name);
     }
-    RefillQueue queue = queuesBySubscription.get(subscription);
-    if (queue != null) {
-      startTurns(queue);
-    }
+    resumeQueue(subscription);
   }
 
   private void startTurns(RefillQueue queue) {
@@ -155,6 +160,7 @@ final class Feeder {
   private void runTurns(RefillQueue queue) {
     boolean isOverBudget = queue.isPaused;
     boolean hasRefilled = false;
+    Need deniedNeed = null;
     for (ObjectName name : List.copyOf(queue.feeds)) {
       Feed feed = table.findFeed(name);
       if (feed == null || (pollsByFeed.containsKey(name) && !mustPollWait(feed))) {
@@ -163,11 +169,20 @@ final class Feeder {
       if (feed == null || !needsRefill(feed)) {
         queue.feeds.remove(name);
         continue;
-      } else if (!feed.isSeeking() && !pollsByFeed.containsKey(name)) {
+      }
+      Need need = findNeed(feed);
+      if (deniedNeed != null && need.compareTo(deniedNeed) <= 0) {
+        continue;
+      } else if (need.compareTo(Need.POLL) < 0) {
         isOverBudget = isOverBudget || !budget.admitsRefill(feed);
         if (isOverBudget) {
           continue;
         }
+      }
+      budget.measureWindow(name);
+      if (!pool.tryStartRefill(queue.subscription, need)) {
+        deniedNeed = need;
+        continue;
       }
       queue.feeds.remove(name);
       Feed.Range range = feed.findNextRange();
@@ -176,16 +191,48 @@ final class Feeder {
         return;
       }
       term.appendCommand(new Command.ChangeTopic(new TopicCommand.FeedFromTail(name)));
+      endRefill(queue, name);
       checkFeed(name);
       hasRefilled = true;
     }
+    if (deniedNeed == null) {
+      pool.endRefill(queue.subscription);
+    } else {
+      pool.awaitTurn(
+          queue.subscription,
+          deniedNeed,
+          () -> term.executeInput(() -> resumeQueue(queue.subscription)));
+    }
     if (queue.feeds.isEmpty() && !queue.isPaused) {
       queuesBySubscription.remove(queue.subscription);
-    } else if (hasRefilled || !isOverBudget) {
+    } else if (hasRefilled || (!isOverBudget && deniedNeed == null)) {
       term.scheduleTask(() -> runTurns(queue));
     } else {
       queue.isRunning = false;
     }
+  }
+
+  private Need findNeed(Feed feed) {
+    if (feed.isSeeking()) {
+      return Need.SEEK;
+    } else if (pollsByFeed.containsKey(feed.getName())) {
+      return Need.POLL;
+    }
+    return FeedChannels.hasStarvingTake(requireNonNull(feed.getWindow()))
+        ? Need.TAKE
+        : Need.PREFETCH;
+  }
+
+  private void resumeQueue(ObjectName subscription) {
+    RefillQueue queue = queuesBySubscription.get(subscription);
+    if (queue != null) {
+      startTurns(queue);
+    }
+  }
+
+  private void endRefill(RefillQueue queue, ObjectName feed) {
+    budget.measureWindow(feed);
+    pool.endRefill(queue.subscription);
   }
 
   private void resumePolls(ObjectName name) {
@@ -216,11 +263,15 @@ final class Feeder {
         refillFromFile(
             queue,
             feed,
-            feed.createRefill(blocks, term.context.getTopicContext().currentTimeMillis()));
+            feed.createRefill(
+                blocks,
+                pool.computeRefillBytes(),
+                term.context.getTopicContext().currentTimeMillis()));
       }
       resumePolls(feed.getName());
       checkFeed(feed.getName());
     }
+    endRefill(queue, feed.getName());
     term.scheduleTask(() -> runTurns(queue));
   }
 

@@ -1,9 +1,10 @@
 package lockstep.shard.leader.topic;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import lockstep.memory.ResourcePressure;
 import lockstep.shard.channel.Channel;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.channel.FeedChannels;
@@ -14,7 +15,10 @@ import lockstep.shard.topic.Partition;
 import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.topic.TopicTable;
 
-/** Frees the windows of subscriptions whose takers have stopped. Their values stay in the log. */
+/**
+ * Frees the windows of subscriptions whose takers have stopped, and the largest windows while the
+ * server's pool is nearly full. Delivered values stay, and the others stay in the log.
+ */
 final class IdleWindows {
   /** The next take may have to read a segment from its start, so it must be rare. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -26,20 +30,25 @@ final class IdleWindows {
   private final TopicTable table;
   private final ChannelTable channelTable;
   private final Feeder feeder;
+  private final WindowBudget budget;
   private Map<Channel, IdlePeriod> periodsByWindow = new HashMap<>();
 
-  IdleWindows(Term term, TopicTable table, ChannelTable channelTable, Feeder feeder) {
+  IdleWindows(
+      Term term, TopicTable table, ChannelTable channelTable, Feeder feeder, WindowBudget budget) {
     this.term = term;
     this.table = table;
     this.channelTable = channelTable;
     this.feeder = feeder;
+    this.budget = budget;
   }
 
   /** During a shortage of heap, a window is freed once two checks have found it idle. */
   void checkAllWindows() {
-    ResourcePressure pressure = term.findPressure();
-    boolean isShortOfHeap =
-        pressure != null && pressure.resource() == ResourcePressure.Resource.HEAP;
+    budget.measureAllWindows();
+    if (term.memory.windows.isNearlyFull()) {
+      rewindLargestWindows();
+    }
+    boolean isShortOfHeap = budget.isShortOfHeap();
     long nowNanos = term.context.nanoTime();
     Map<Channel, IdlePeriod> previousPeriods = periodsByWindow;
     periodsByWindow = new HashMap<>();
@@ -65,12 +74,27 @@ final class IdleWindows {
     }
   }
 
+  private void rewindLargestWindows() {
+    List<Feed> feeds =
+        table.getFeeds().stream()
+            .filter(feed -> feed.countWindowBytes() > 0 && !feeder.isBusy(feed))
+            .sorted(
+                Comparator.comparingLong(Feed::countWindowBytes)
+                    .reversed()
+                    .thenComparing(Feed::getName))
+            .toList();
+    for (int index = 0; index < feeds.size() && term.memory.windows.isNearlyFull(); index++) {
+      rewindFeed(feeds.get(index));
+    }
+  }
+
   private void rewindFeed(Feed feed) {
     if (feed.canRewind()) {
       long nowMillis = term.context.getTopicContext().currentTimeMillis();
       long ageMillis = feed.createStatistics(channelTable, nowMillis).oldestAgeMillis();
       term.appendCommand(
           new Command.ChangeTopic(new TopicCommand.Rewind(feed.getName(), nowMillis - ageMillis)));
+      budget.measureWindow(feed.getName());
     }
   }
 }

@@ -56,9 +56,10 @@ public final class TopicLeader {
     this.version = version;
     this.table = table;
     this.channelTable = channelTable;
-    feeder = new Feeder(term, table);
+    WindowBudget budget = new WindowBudget(term, table);
+    feeder = new Feeder(term, table, budget);
     requests = new TopicRequests(term, version, table, layout, barrier, feeder);
-    idleWindows = new IdleWindows(term, table, channelTable, feeder);
+    idleWindows = new IdleWindows(term, table, channelTable, feeder, budget);
     trimmer = new TopicTrimmer(term, table);
   }
 
