@@ -188,9 +188,16 @@ public sealed interface LinkMessage {
   @Tag(161)
   record OfferKey(ObjectName key) implements LinkMessage {}
 
-  /** Shows that the sender had a majority after {@link OfferKey}. It promises nothing. */
+  /**
+   * Shows that the sender had a majority after an offer or a recall of {@code key}. It promises
+   * nothing.
+   */
   @Tag(162)
   record AcceptKey(ObjectName key) implements LinkMessage {}
+
+  /** Asks the home of {@code key} to take it back for a large write. A hint, from version 5. */
+  @Tag(165)
+  record RecallKey(ObjectName key) implements LinkMessage {}
 
   /** Concerns the first {@link #commandCount} link commands from a pool to a home. */
   sealed interface ReplicationCheck extends LinkMessage {

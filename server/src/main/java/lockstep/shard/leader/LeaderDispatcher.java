@@ -125,7 +125,9 @@ public final class LeaderDispatcher implements ShardLeader {
     mover =
         new KeyMover(
             term,
+            () -> state.version,
             state.objects,
+            state.bundles,
             state.movedKeys,
             state.adoptedKeys,
             transport,
@@ -207,7 +209,8 @@ public final class LeaderDispatcher implements ShardLeader {
             selector,
             scheduler,
             remoteObjects,
-            withheldResults);
+            withheldResults,
+            mover);
     coordinator =
         new CoordinatorLeader(
             term, scheduler, grantedKeys, selector, bundles, withheldResults, sequencer, runner);
@@ -357,6 +360,9 @@ public final class LeaderDispatcher implements ShardLeader {
       mover.handleOffer(source, offer.key());
     } else if (message instanceof LinkMessage.AcceptKey acceptance) {
       mover.handleAcceptance(source, acceptance.key());
+    } else if (message instanceof LinkMessage.RecallKey recall) {
+      raiseVersion(FormatVersion.VERSION_5);
+      mover.handleRecall(recall.key());
     } else if (message instanceof LinkMessage.ReplicationCheck check) {
       mover.handleReplicationCheck(source, check);
     } else if (message instanceof LinkMessage.RefreshStuck stuck) {

@@ -17,6 +17,9 @@
  * shard checks its ownership at a proposal, before a grant, before a run and before it answers a
  * read.
  *
+ * <p>A write that would make a key too large for its pool waits: its coordinator recalls the key,
+ * even to a home that is short of a resource, and runs the call again. The home keeps it for 5 s.
+ *
  * <p>Reads, scans and new watches at the home wait for a {@code Refresh}, which the pool answers
  * with a {@code Copy} after its present grants. A pool's scans omit adopted keys. The pool sends
  * each write of a watched key as a {@code Mirror}. While its outbox is half full it sends none, and
@@ -30,7 +33,7 @@
  *
  * <p>A pool keeps each key's last {@code Return} ({@link RetainedReturns}). Above 1 MiB it asks the
  * homes, and drops those that all their replicas have synced, except the newest 512 KiB. At 8 MiB
- * no key returns.
+ * the pool adopts no key.
  *
  * <p>When a link restarts, the pool repeats the updates in its outbox and its retained returns,
  * which the home applies once, by move id and version. The pool suspends that home's keys, and

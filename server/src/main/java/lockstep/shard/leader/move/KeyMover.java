@@ -1,9 +1,15 @@
 package lockstep.shard.leader.move;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
+import lockstep.protocol.BundleId;
 import lockstep.protocol.ObjectName;
+import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardOptions;
@@ -16,8 +22,11 @@ import lockstep.shard.link.KeyImage;
 import lockstep.shard.link.LinkCommand;
 import lockstep.shard.move.AdoptedKeys;
 import lockstep.shard.move.MovedKeys;
+import lockstep.shard.object.BundleStore;
 import lockstep.shard.object.ObjectTable;
 import lockstep.shard.state.Command;
+import lockstep.wire.FormatVersion;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +38,20 @@ public final class KeyMover {
     void onOwnerChanged(ObjectName key, long position);
   }
 
-  /** Bounds the time for which a key is in transit. A larger one can still return home. */
+  /**
+   * The size up to which a key moves to a pool, with the code of its validator. It bounds the time
+   * for which a key is in transit.
+   */
   public static final int MAX_OBJECT_BYTES = 64 << 10;
 
   /**
-   * A larger object returns home. A read copies it there even in a shortage, so this bounds the
-   * memory that the home has yet to count.
+   * The same for a key in a pool. A read copies it home even in a shortage, and its return is never
+   * refused, so this bounds the memory that neither shard has counted yet.
    */
   private static final int MAX_ADOPTED_OBJECT_BYTES = 2 * MAX_OBJECT_BYTES;
+
+  /** A recalled key stays home for this long, so that the write which waits for it can commit. */
+  private static final long RECALL_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Bounds the work of a scan's page, and the size of a pool's report. */
   public static final int MAX_MOVED_KEYS = 4096;
@@ -44,7 +59,9 @@ public final class KeyMover {
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyMover.class);
 
   private final Term term;
+  private final IntSupplier version;
   private final ObjectTable objectTable;
+  private final BundleStore bundles;
   private final MovedKeys movedKeys;
   private final AdoptedKeys adoptedKeys;
   private final LinkTransport transport;
@@ -54,11 +71,14 @@ public final class KeyMover {
   private final ReturnReleaser releaser;
   private final CopyUpdater updater;
   private final Set<ObjectName> queuedKeys = new HashSet<>();
+  private final Map<ObjectName, Long> recallNanosByKey = new HashMap<>();
   private Listener listener = (key, position) -> {};
 
   public KeyMover(
       Term term,
+      IntSupplier version,
       ObjectTable objectTable,
+      BundleStore bundles,
       MovedKeys movedKeys,
       AdoptedKeys adoptedKeys,
       LinkTransport transport,
@@ -67,7 +87,9 @@ public final class KeyMover {
       CopyRefresher refresher,
       ShardOptions options) {
     this.term = term;
+    this.version = version;
     this.objectTable = objectTable;
+    this.bundles = bundles;
     this.movedKeys = movedKeys;
     this.adoptedKeys = adoptedKeys;
     this.transport = transport;
@@ -104,14 +126,74 @@ public final class KeyMover {
    */
   public void requestMove(ObjectName key, int destination) {
     int receiver = term.isLocal(key) ? destination : term.shardMap.getOwner(key);
-    if (destination != term.shard && canMove(key, receiver) && !queuedKeys.contains(key)) {
+    if (destination != term.shard
+        && canMove(key, receiver)
+        && !hasShortage(receiver)
+        && !queuedKeys.contains(key)) {
       // A lost shard counts as reachable until a timeout, and a key sent to it would wait with it.
       term.context.sendToShardImmediately(receiver, new LinkMessage.OfferKey(key));
     }
   }
 
+  /**
+   * A pool that cannot retain further returns adopts no key, so that its keys can always return.
+   */
   public void handleOffer(int sender, ObjectName key) {
-    term.context.sendToShard(sender, new LinkMessage.AcceptKey(key));
+    if (term.isLocal(key) || releaser.canRetainReturn()) {
+      term.context.sendToShard(sender, new LinkMessage.AcceptKey(key));
+    }
+  }
+
+  /**
+   * Returns whether {@code key} must return home from {@code owner} before {@code object} replaces
+   * {@code previous}, and starts that return.
+   */
+  public boolean tryRecallKey(
+      ObjectName key, int owner, @Nullable StoredObject previous, StoredObject object) {
+    long bytes = countBytes(object);
+    int home = term.shardMap.getOwner(key);
+    if (bytes <= MAX_ADOPTED_OBJECT_BYTES || owner == home || bytes <= countBytes(previous)) {
+      return false;
+    } else if (home == term.shard) {
+      handleRecall(key);
+    } else if (version.getAsInt() >= FormatVersion.VERSION_5) {
+      term.context.sendToShardImmediately(home, new LinkMessage.RecallKey(key));
+    } else if (owner != term.shard) {
+      // Version 4 has no message for this, so the key returns after the write.
+      return false;
+    }
+    if (owner == term.shard) {
+      // The call would otherwise run again and again until the home has answered.
+      term.scheduleUrgently(() -> handleAcceptance(home, key));
+    }
+    return true;
+  }
+
+  /** Returns whether {@code object} is too small for {@link #tryRecallKey}, wherever it is. */
+  public static boolean isSmall(StoredObject object) {
+    return object.validator() == null && object.countBytes() <= MAX_ADOPTED_OBJECT_BYTES;
+  }
+
+  public void handleRecall(ObjectName key) {
+    recallNanosByKey.put(key, term.context.nanoTime());
+    int pool = movedKeys.findPool(key);
+    if (pool != MovedKeys.NOT_MOVED) {
+      term.context.sendToShard(pool, new LinkMessage.AcceptKey(key));
+    }
+  }
+
+  /** Returns the size of {@code object} in a move, which carries the code of its validator. */
+  private long countBytes(@Nullable StoredObject object) {
+    if (object == null) {
+      return 0;
+    }
+    BundleId bundleId = object.findValidatorBundle();
+    byte[] bundle = bundleId == null ? null : bundles.findContent(bundleId);
+    return object.countBytes() + (bundle == null ? 0L : bundle.length);
+  }
+
+  private boolean exceedsSize(ObjectName key, int maxBytes) {
+    return countBytes(objectTable.findObject(key)) > maxBytes;
   }
 
   public void handleAcceptance(int receiver, ObjectName key) {
@@ -133,24 +215,35 @@ public final class KeyMover {
   private boolean canMove(ObjectName key, int receiver) {
     return term.ownsKey(key)
         && (term.isLocal(key) ? canMoveOut(key, receiver) : canMoveBack(key, receiver))
-        && canReceive(receiver);
+        && isLinkUsable(receiver);
   }
 
   private boolean canReceive(int receiver) {
-    return term.context.isShardReachable(receiver)
-        && !transport.isCongested(receiver)
-        && !term.context.getResourcePressures().containsKey(receiver);
+    return isLinkUsable(receiver) && !hasShortage(receiver);
   }
 
+  private boolean isLinkUsable(int receiver) {
+    return term.context.isShardReachable(receiver) && !transport.isCongested(receiver);
+  }
+
+  private boolean hasShortage(int shard) {
+    return term.context.getResourcePressures().containsKey(shard);
+  }
+
+  /** Only a write under version 4 can have taken a key beyond its limit. */
   private boolean canMoveBack(ObjectName key, int home) {
-    return term.shardMap.getOwner(key) == home && releaser.canRetainReturn();
+    return term.shardMap.getOwner(key) == home
+        && (releaser.canRetainReturn() || !exceedsSize(key, MAX_ADOPTED_OBJECT_BYTES));
   }
 
   /** A TTL can gain a second with each move, so a key with one only returns home. */
   private boolean canMoveOut(ObjectName key, int pool) {
     return movedKeys.canUsePool(pool)
         && movedKeys.getKeys().size() < MAX_MOVED_KEYS
+        && !hasShortage(pool)
+        && !recallNanosByKey.containsKey(key)
         && objectTable.getRecordBytes(key) <= MAX_OBJECT_BYTES
+        && !exceedsSize(key, MAX_OBJECT_BYTES)
         && !objectTable.expiries.hasTtl(key);
   }
 
@@ -247,6 +340,9 @@ public final class KeyMover {
   }
 
   public void handleTick() {
+    long nowNanos = term.context.nanoTime();
+    recallNanosByKey.values().removeIf(recallNanos -> nowNanos - recallNanos >= RECALL_NANOS);
+    // See canMoveBack.
     for (ObjectName key : adoptedKeys.getKeys()) {
       if (objectTable.getRecordBytes(key) > MAX_ADOPTED_OBJECT_BYTES) {
         requestMove(key, term.shardMap.getOwner(key));

@@ -15,7 +15,7 @@ import lockstep.shard.state.Command;
  * home that was rolled back, damaged or replaced.
  */
 final class ReturnReleaser {
-  /** At this multiple of the retained size, keys stay at the pool until returns are released. */
+  /** At this multiple of the retained size, the pool adopts no key until returns are released. */
   private static final int LIMIT_FACTOR = 16;
 
   /** A pool's query, which holds once all replicas of this home have the entry at {@code index}. */

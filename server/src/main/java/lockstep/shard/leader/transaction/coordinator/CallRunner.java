@@ -9,8 +9,10 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.RecordedValues;
 import lockstep.protocol.Result;
+import lockstep.protocol.StoredObject;
 import lockstep.shard.channel.ChannelTable;
 import lockstep.shard.inspection.KeySampler;
+import lockstep.shard.leader.move.KeyMover;
 import lockstep.shard.leader.ordering.CoordinatorSelector;
 import lockstep.shard.leader.term.Term;
 import lockstep.shard.link.Footprint;
@@ -46,6 +48,7 @@ public final class CallRunner {
   private final KeyScheduler scheduler;
   private final RemoteObjects remoteObjects;
   private final WithheldResults withheldResults;
+  private final KeyMover mover;
   private final WireWriter effectBuffer = new WireWriter();
 
   public CallRunner(
@@ -58,7 +61,8 @@ public final class CallRunner {
       CoordinatorSelector selector,
       KeyScheduler scheduler,
       RemoteObjects remoteObjects,
-      WithheldResults withheldResults) {
+      WithheldResults withheldResults,
+      KeyMover mover) {
     this.term = term;
     this.objectTable = objectTable;
     this.channelTable = channelTable;
@@ -69,6 +73,7 @@ public final class CallRunner {
     this.scheduler = scheduler;
     this.remoteObjects = remoteObjects;
     this.withheldResults = withheldResults;
+    this.mover = mover;
   }
 
   TransactionView createView(Attempt attempt) {
@@ -108,6 +113,22 @@ public final class CallRunner {
   }
 
   /**
+   * Returns whether {@code completed} must wait until keys that it enlarges have left their pools.
+   */
+  boolean tryRecallKeys(Evaluation.Completed completed, TransactionView view) {
+    boolean mustWait = false;
+    for (int index = 0; index < completed.writes().size(); index++) {
+      ObjectName key = completed.writes().get(index).name();
+      StoredObject object = completed.writes().get(index).object();
+      mustWait |=
+          object != null
+              && !KeyMover.isSmall(object)
+              && mover.tryRecallKey(key, view.getOwner(key), view.getObject(key), object);
+    }
+    return mustWait;
+  }
+
+  /**
    * Completes request {@code sequence} in one step if all it uses is on this shard and free.
    *
    * @param run the open run of the preceding requests, which this one joins or ends
@@ -132,7 +153,8 @@ public final class CallRunner {
     view.setPrecedingRun(run);
     Evaluation evaluation = evaluateCall(call, view);
     if (evaluation instanceof Evaluation.Completed completed
-        && !view.needsMissingDelivery(evaluation)) {
+        && !view.needsMissingDelivery(evaluation)
+        && !tryRecallKeys(completed, view)) {
       commitLocally(sessionId, sequence, completed, view, run);
       return null;
     }

@@ -325,6 +325,10 @@ public final class CoordinatorLeader {
       awaitBundle(attempt, validatorBundle, null);
       return;
     }
+    if (runner.tryRecallKeys(completed, view)) {
+      abortAttempt(attempt, AbortReason.MOVED, null, null);
+      return;
+    }
     reportUsedNames(attempt, view);
     // The reply stops the request, which must find the attempt ended.
     attempt.hasEnded = true;
