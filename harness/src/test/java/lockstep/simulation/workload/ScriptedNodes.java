@@ -209,7 +209,7 @@ final class ScriptedNodes {
           0);
     }
 
-    private CompletableFuture<Long> incrementKeys(List<Key> keys, int paddingBytes) {
+    CompletableFuture<Long> incrementKeys(List<Key> keys, int paddingBytes) {
       Program program =
           new Program(
               ++lastOperationId,
@@ -319,9 +319,15 @@ final class ScriptedNodes {
     }
 
     CompletableFuture<Long> readCount(int shard) {
+      return readCount(getKeyName(shard), /* cutId= */ 0);
+    }
+
+    /** Reads from the snapshot of {@code cutId}, or the present count if that is 0. */
+    CompletableFuture<Long> readCount(ObjectName name, long cutId) {
       CompletableFuture<Long> count = new CompletableFuture<>();
       core.read(
-          getKeyName(shard),
+          name,
+          cutId,
           ClientCore.NO_TIMEOUT,
           new ReadHandler() {
             @Override
@@ -366,11 +372,11 @@ final class ScriptedNodes {
     network.attachProcess(host, process).connect(address, lane, process.createLoop(), handler);
   }
 
-  private ObjectName getKeyName(int shard) {
+  ObjectName getKeyName(int shard) {
     return findName("key", shard);
   }
 
-  private ObjectName findName(String prefix, int shard) {
+  ObjectName findName(String prefix, int shard) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> ObjectName.of(prefix + index))
         .filter(name -> name.getShard(cluster.getProfile().shardCount()) == shard)
@@ -419,9 +425,13 @@ final class ScriptedNodes {
   }
 
   ClusterAdmin startAdmin() {
+    return startAdmin(10 * TIMEOUT);
+  }
+
+  ClusterAdmin startAdmin(long maxDuration) {
     List<Address> seeds =
         cluster.getServers().stream().map(server -> server.getOptions().listenAddress()).toList();
-    return CommandProcess.startAdmin(scheduler, network, seeds, 10 * TIMEOUT);
+    return CommandProcess.startAdmin(scheduler, network, seeds, maxDuration);
   }
 
   StatusRound awaitHealthy() {
