@@ -39,8 +39,8 @@ spec:
   replicas: 3
   # No server is ready alone.
   podManagementPolicy: Parallel
-  # A restarted server takes over its share gradually, while its JVM compiles.
-  minReadySeconds: 40
+  # A rolling update of parallel pods would delete one while another is down. Evict them instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: lockstep}
   template:
