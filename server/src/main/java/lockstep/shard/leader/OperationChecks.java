@@ -78,7 +78,9 @@ final class OperationChecks {
     }
     Result.Failed violation = findGrowthViolation(operation);
     Operation.ChannelOperation use = operation.asChannelOperation();
-    return violation == null && use != null ? term.quotas.admitOperation(use) : violation;
+    return violation == null && use != null
+        ? term.quotas.admitOperation(session.getId(), use)
+        : violation;
   }
 
   private static Result.@Nullable Failed findCallViolation(

@@ -214,7 +214,8 @@ public final class QuotaGuard {
   }
 
   /** Admits the growth of {@code operation}, or returns why a quota refuses it. */
-  public Result.@Nullable Failed admitOperation(Operation.ChannelOperation operation) {
+  public Result.@Nullable Failed admitOperation(
+      long sessionId, Operation.ChannelOperation operation) {
     if (!isChecking) {
       return null;
     }
@@ -225,7 +226,7 @@ public final class QuotaGuard {
       Channel channel = creations.channelTable().findChannel(name);
       if (name.isTopicName()) {
         addGrowth(name, valueBytes);
-      } else if (channel != null && !channel.isClosed()) {
+      } else if (channel != null && !channel.isClosedFor(sessionId, operation)) {
         // A reservation admits a value of any size, which may also be withheld and drop nothing.
         List<byte[]> droppedValues =
             operation instanceof Operation.Reserve ? List.of() : channel.listDroppedValues(values);
