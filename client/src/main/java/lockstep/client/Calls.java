@@ -186,8 +186,33 @@ final class Calls {
 
   /**
    * Returns the client of the first channel that {@code call} reaches, or else its first client.
+   * Refuses a call that reaches two principals, because only a run shows which handles it uses.
    */
   static @Nullable LockstepClient selectClient(CapturedCall call) {
+    LockstepClient client = findFirstClient(call);
+    if (client != null && !client.getPrincipal().isEmpty()) {
+      requireOnePrincipal(client, call.handles());
+      requireOnePrincipal(client, call.unlistedHandles());
+      requireOnePrincipal(client, call.stores());
+    }
+    return client;
+  }
+
+  private static void requireOnePrincipal(LockstepClient client, List<?> handles) {
+    for (int index = 0; index < handles.size(); index++) {
+      LockstepClient owner = findClient(handles.get(index));
+      if (owner != null && !owner.getPrincipal().equals(client.getPrincipal())) {
+        requireSameCluster(client, owner);
+        throw new LockstepException(
+            ErrorType.FUNCTION_REJECTED,
+            ("the transaction reaches clients with two credentials: %s, and %s through %s. Open"
+                    + " all its handles, also those in captured data, with one client")
+                .formatted(client.getPrincipal(), owner.getPrincipal(), handles.get(index)));
+      }
+    }
+  }
+
+  private static @Nullable LockstepClient findFirstClient(CapturedCall call) {
     for (Handle handle : call.handles()) {
       if (handle instanceof RemoteChannel || handle instanceof RemoteTopic) {
         return findClient(handle);

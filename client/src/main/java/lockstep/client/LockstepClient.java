@@ -48,6 +48,7 @@ import lockstep.protocol.ObjectName;
 import lockstep.protocol.ScanPage;
 import lockstep.protocol.StoredObject;
 import lockstep.transport.Address;
+import lockstep.transport.CredentialFile;
 import lockstep.transport.CredentialRole;
 import lockstep.transport.NettyEventLoop;
 import lockstep.transport.NettyNetwork;
@@ -80,6 +81,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
   private final Consumers consumers;
   private final WatchRegistry watches;
   private final FailFast failFast;
+  private final String principal;
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -91,6 +93,7 @@ public final class LockstepClient implements ClusterStore, Closeable {
     this.servers = servers;
     failFast = options.failFast();
     NettyNetwork network = createNetwork(options);
+    principal = readPrincipal(options);
     loop = SharedEventLoops.acquire();
     runtime =
         new ClientRuntime(
@@ -112,6 +115,22 @@ public final class LockstepClient implements ClusterStore, Closeable {
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  private static String readPrincipal(ClientOptions options) {
+    Path file = options.tlsCredentialFile();
+    try {
+      return file == null
+          ? ""
+          : CredentialFile.read(file).certificate().getSubjectX500Principal().getName();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns the subject of the certificate that the client connected with, or "" without TLS. */
+  String getPrincipal() {
+    return principal;
   }
 
   /** As {@link #connect(String, ClientOptions)}, with the default options. */

@@ -374,3 +374,15 @@
       (wait-until #(or @result (pos? (dead-count)))))
     (is (= [kibibyte 0] [@result (dead-count)]))
     (is (= #{:lockstep/limit-exceeded} (set @errors)))))
+
+(deftest a-transaction-that-reaches-two-principals-is-refused
+  (let [prefix (create-prefix #{:read})
+        history (ls/ref *owner* (str prefix "history") [])
+        read-only-history (ls/ref *guest* (str prefix "history"))
+        task {:reply (lsa/promise-chan *owner* (str prefix "reply"))}]
+    (is (= :lockstep/function-rejected (catch-type (ls/dosync (alter read-only-history conj task)))))
+    (is (= [] @history))
+    (testing "two clients of one principal may share a transaction"
+      (with-open [second-owner (connect-as "owner")]
+        (let [history (ls/ref second-owner (str prefix "history"))]
+          (is (= 1 (ls/dosync (count (alter history conj task))))))))))
