@@ -72,6 +72,10 @@ public sealed interface RecoveryRequest {
   @Tag(8)
   record InspectCopy(Survivor copy, CopyRequest request) implements RecoveryRequest {}
 
+  /** Reports that the backup makes progress on another node. It needs version 5. */
+  @Tag(9)
+  record KeepCaptures() implements RecoveryRequest {}
+
   /** Refused if restored replicas of {@code heapBytes} in total do not fit on the node. */
   @Tag(150)
   record CheckCapacity(long heapBytes) implements RecoveryRequest {}

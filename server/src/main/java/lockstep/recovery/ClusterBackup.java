@@ -116,9 +116,14 @@ public final class ClusterBackup {
               pauseMillis);
       writer.writeManifest(status.descriptor(), time);
       Progress progress = new Progress("Copied", status.shards().size());
+      CaptureKeeper keeper = new CaptureKeeper(admin.getClock(), status, connectionsByNode);
       for (ClusterStatus.Shard shard : status.shards()) {
         copyShard(
-            requireNonNull(connectionsByNode.get(shard.leader())), shard.id(), writer, progress);
+            requireNonNull(connectionsByNode.get(shard.leader())),
+            shard.id(),
+            writer,
+            progress,
+            keeper);
       }
       writer.publish();
       return new Summary(status.shards().size(), Files.size(output), time, pause);
@@ -144,12 +149,17 @@ public final class ClusterBackup {
   }
 
   private static void copyShard(
-      AdminConnection connection, int shard, BackupWriter writer, Progress progress)
+      AdminConnection connection,
+      int shard,
+      BackupWriter writer,
+      Progress progress,
+      CaptureKeeper keeper)
       throws IOException {
     writer.startShard(shard);
     RecoveryRequest request = new RecoveryRequest.ReadCapture(shard);
     AdminConnection.PendingReply reply = connection.startStep(request, READ_TIMEOUT);
     while (reply.await() instanceof AdminReply.Chunk chunk && chunk.data().length > 0) {
+      keeper.keepCapturesAfter(shard, READ_TIMEOUT);
       // The server encodes the next chunk while this one is compressed.
       reply = connection.startStep(request, READ_TIMEOUT);
       writer.writeData(chunk.data());

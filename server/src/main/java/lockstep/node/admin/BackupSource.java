@@ -47,7 +47,7 @@ final class BackupSource {
 
   private final Map<Integer, SoftReference<InputStream>> streams = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicaSegments.Pin> pins = new ConcurrentHashMap<>();
-  private long readCount;
+  private long useCount;
 
   BackupSource(NodeCore node, ShardLoops shards) {
     this.node = node;
@@ -97,10 +97,14 @@ final class BackupSource {
     return pause.thenAccept(snapshot -> snapshots.put(shard, new SoftReference<>(snapshot)));
   }
 
-  CompletableFuture<AdminReply> readChunk(int shard) {
-    readCount++;
+  void keepCaptures() {
+    useCount++;
     // The JVM also frees a soft reference that has not been read for long.
     snapshots.values().removeIf(reference -> reference.get() == null);
+  }
+
+  CompletableFuture<AdminReply> readChunk(int shard) {
+    keepCaptures();
     return readChunk(shard, MAX_READ_RETRIES);
   }
 
@@ -172,13 +176,13 @@ final class BackupSource {
   }
 
   private void scheduleIdleCheck() {
-    long previousReadCount = readCount;
+    long previousUseCount = useCount;
     node.getEnvironment()
         .controlLoop()
         .schedule(
             IDLE_TIMEOUT.toNanos(),
             () -> {
-              if (readCount == previousReadCount) {
+              if (useCount == previousUseCount) {
                 discardCaptures();
               } else {
                 scheduleIdleCheck();

@@ -112,6 +112,9 @@ final class RecoverySession {
       return backup.captureShards();
     } else if (request instanceof RecoveryRequest.ReadCapture read) {
       return backup.readChunk(read.shard());
+    } else if (request instanceof RecoveryRequest.KeepCaptures) {
+      backup.keepCaptures();
+      return CompletableFuture.completedFuture(new AdminReply.Done());
     } else if (request instanceof RecoveryRequest.Force forced) {
       return force.forceShard(forced);
     } else if (request instanceof RecoveryRequest.InspectCopy inspect) {
