@@ -238,6 +238,15 @@ public final class LeaderRole implements Role {
     }
   }
 
+  /** Returns whether the failure detector reports the nodes of a majority as up. */
+  public boolean hasLiveQuorum() {
+    int liveCount = 1;
+    for (Replicator voter : otherVoters) {
+      liveCount += state.host.isNodeAlive(voter.getTarget().nodeId()) ? 1 : 0;
+    }
+    return liveCount >= state.getMembership().getQuorumSize();
+  }
+
   /** Check-quorum (section 6.2). */
   boolean hasActiveQuorum() {
     return getQuorumValue(1, voter -> voter.isActive() ? 1 : 0) == 1;

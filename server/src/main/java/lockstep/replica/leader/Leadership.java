@@ -497,6 +497,10 @@ public final class Leadership implements LeaderContext {
 
   @Override
   public void sendToShardImmediately(int targetShard, LinkMessage message) {
+    // A proposal locks keys until this shard decides. Like any lost one, it is sent again.
+    if (message instanceof LinkMessage.Propose && !leader.hasLiveQuorum()) {
+      return;
+    }
     context.getBatch().getLinkBatches().addMessage(shard, targetShard, message);
   }
 
