@@ -373,6 +373,19 @@ public final class ShardHost {
         && (replica == null || (replica.isLoaded() && !replica.getCheckpointer().isPublishing()));
   }
 
+  /** Returns whether the disk has room to save the replica, if there is one, with its topics. */
+  public boolean tryAdmitUnchosenCopy() {
+    if (replica == null || replica.getStatus().lastIndex() == 0) {
+      return true;
+    }
+    // The last tick may have preceded the load.
+    publishUsage();
+    return context
+        .getServices()
+        .admission()
+        .tryAdmitSnapshot(0, usage.stateBytes() + usage.segments().retained().fileBytes());
+  }
+
   /**
    * Replaces the shard's Raft group by one in which this node is the only voter. Requires {@link
    * #canReplaceReplica}. The result completes once the change is durable.
@@ -513,7 +526,7 @@ public final class ShardHost {
         requestReplacement(route, own);
       } else if (canReplaceReplica()
           && !reportReusedEpoch(current, route)
-          && context.getServices().admission().tryAdmitSnapshot(0, getUsage().stateBytes())) {
+          && tryAdmitUnchosenCopy()) {
         UnchosenReplica unchosen = current.stopAsUnchosen();
         replica = null;
         isReplacingReplica = true;

@@ -103,6 +103,7 @@ public final class NodeStorage implements Closeable {
             listener);
     NodeStorage storage = new NodeStorage(metadataFile, metadata, wal);
     storage.hasQuarantine = !storage.listQuarantinedFiles().isEmpty();
+    storage.unchosenFiles.deleteTemporaryFiles();
     storage.unchosenFiles.countFiles();
     wal.scheduleMaintenance();
     return storage;

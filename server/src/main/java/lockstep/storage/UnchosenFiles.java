@@ -7,10 +7,12 @@ import java.nio.ByteBuffer;
 
 /**
  * The copies of shards that a forced recovery did not choose. A server writes these files, but
- * never reads or deletes them. Thread-safe; all methods but {@link #getFileCount} block.
+ * never reads them, or deletes a complete one. Thread-safe; all methods but {@link #getFileCount}
+ * block.
  */
 public final class UnchosenFiles {
   private static final String PREFIX = "unchosen-";
+  private static final String REPLICA_PREFIX = PREFIX + "shard-";
 
   /** A sync of the WAL can wait for any dirty data on the device, so little may accumulate. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
@@ -42,10 +44,19 @@ public final class UnchosenFiles {
                 .count();
   }
 
+  /** Deletes the partial files of earlier processes. Call it before {@link #writeReplica}. */
+  void deleteTemporaryFiles() throws IOException {
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(REPLICA_PREFIX) && name.endsWith(FileNames.TEMPORARY_SUFFIX)) {
+        disk.deleteFile(name);
+      }
+    }
+  }
+
   /** Returns once the backup of a replica is durable. Repeating the call replaces the file. */
   public void writeReplica(int shard, long incarnation, long replicaId, Content content)
       throws IOException {
-    String name = PREFIX + "shard-" + shard + "-%x-%x.backup".formatted(incarnation, replicaId);
+    String name = REPLICA_PREFIX + shard + "-%x-%x.backup".formatted(incarnation, replicaId);
     String temporaryName = name + FileNames.TEMPORARY_SUFFIX;
     try (Disk.File file = disk.createFile(temporaryName);
         BackupArchive archive =

@@ -205,6 +205,10 @@ final class ForceTarget {
     } else if (!host.canReplaceReplica()
         || (source != null && !source.isQuarantined() && !source.equals(host.describeSurvivor()))) {
       return "the replica of shard " + shard + " is busy or has changed: repeat the command";
+    } else if ((source == null || source.isQuarantined()) && !host.tryAdmitUnchosenCopy()) {
+      return "the disk has no room to save the replica of shard "
+          + shard
+          + " that is not chosen: add space, and repeat the command";
     }
     return null;
   }
