@@ -280,10 +280,10 @@ class BackupCommandTest {
 
     Files.write(damaged, content);
     try (FileSystem archive = FileSystems.newFileSystem(damaged)) {
-      Files.writeString(archive.getPath("backup.properties"), "format-version=5\n");
+      Files.writeString(archive.getPath("backup.properties"), "format-version=6\n");
     }
     runCommand("init", "--servers", servers, "--restore", damaged)
-        .assertFailure(1, "format version 5, and this release reads versions 1 to 4");
+        .assertFailure(1, "format version 6, and this release reads versions 1 to 5");
   }
 
   private static byte[] encodeStates(BackupFile file) throws IOException {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import lockstep.wire.Crc32c;
+import lockstep.wire.FormatVersion;
 import lockstep.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
@@ -170,10 +171,11 @@ class NodeStorageTest {
   void refusesANewerFormat() throws IOException {
     boot().commitRecords(10);
     WireWriter writer = new WireWriter();
-    writer.writeVarInt(DiskFormat.VERSION + 1);
+    int version = FormatVersion.SUPPORTED.newest() + 1;
+    writer.writeVarInt(version);
     writer.writeFixedLong(Crc32c.computeChecksum(writer.getBuffer(), 0, writer.size()));
     disk.setContent(FileNames.METADATA, writer.toByteArray());
-    assertRefusedUnchanged(StorageFixture.OPTIONS, "format version " + (DiskFormat.VERSION + 1));
+    assertRefusedUnchanged(StorageFixture.OPTIONS, "format version " + version);
   }
 
   private void assertRefusedUnchanged(NodeStorage.Options options, String expectedMessage) {
