@@ -35,4 +35,6 @@
                   (prn :late-selections (call-each (:selections late-operations) channel))
                   channel))]
   (prn :late-errors (distinct (call-each (mapcat val late-operations) channel)))
+  (require 'clojure.core.async 'lockstep.async.waiting :reload)
+  (prn :reloaded-selection (catch-error (a/alts!! [channel])))
   (shutdown-agents))

@@ -6,6 +6,7 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class DirectLinkingTest {
@@ -34,6 +35,14 @@ class DirectLinkingTest {
   @Test
   void takesAndPutsThatWereLinkedBeforeLockstepLoadedWork() {
     assertThat(output.lines()).contains(":early-puts [true true]", ":early-takes [:value :value]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reload of core.async removes Lockstep's wrappers for good",
+      withExceptions = AssertionError.class)
+  void altsWorksAfterAReloadOfBothLibraries() {
+    assertThat(output.lines()).contains(":reloaded-selection :lockstep/unavailable");
   }
 
   @Test

@@ -19,6 +19,7 @@ import lockstep.protocol.Operation;
 import lockstep.shard.ClientEndpoint;
 import lockstep.wire.WireReader;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One remote client, and a loop whose leaders can hold their inputs, as during a backup. */
 class ForwardedClientTest implements ForwardedClients.Host {
@@ -118,6 +119,22 @@ class ForwardedClientTest implements ForwardedClients.Host {
     sendPacket(createPuts(RUNNING_SHARD, 1));
     runLoop();
     assertThat(dispatchedMessages).containsExactly("0:1", "0:2");
+  }
+
+  @Test
+  void clientWithoutOutputIsNotCongested() {
+    assertThat(client.isCongested()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the output of one slow taker makes the reads of all clients wait",
+      withExceptions = AssertionError.class)
+  void clientWithoutOutputIsNotCongestedByAnother() {
+    ForwardedClient slowTaker =
+        new ForwardedClient(this, scheduler, GATEWAY_NODE_ID, new ClientEvent.Opened(2, "", ""));
+    slowTaker.addHeldBytes(240_000_000);
+    assertThat(client.isCongested()).isFalse();
   }
 
   /** Consecutive puts are encoded as a run, whose state must outlast a pause. */
