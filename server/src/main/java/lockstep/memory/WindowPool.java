@@ -32,6 +32,9 @@ public final class WindowPool {
   private static final int FREE_STATE_DIVISOR = 2;
   private static final int MIN_LIMIT_DIVISOR = 32;
 
+  /** The limit varies with the cached log entries, by less than this fraction of the state. */
+  private static final int EXCESS_DIVISOR = 8;
+
   /** One refill may add this fraction of the free bytes, besides its first value. */
   private static final int REFILL_DIVISOR = 8;
 
@@ -128,7 +131,14 @@ public final class WindowPool {
       }
     }
 
-    /** Returns whether values that have not been delivered should leave their windows. */
+    /** Returns whether puts have filled windows far beyond the limit, or the limit has fallen. */
+    public boolean isOverfull() {
+      synchronized (WindowPool.this) {
+        return windowBytes > computeLimitBytes() + statePool.getLimitBytes() / EXCESS_DIVISOR;
+      }
+    }
+
+    /** Returns whether values that no take fetches keep other subscriptions waiting. */
     public boolean isNearlyFull() {
       synchronized (WindowPool.this) {
         return windowBytes > computeLimitBytes() / 4 * 3;

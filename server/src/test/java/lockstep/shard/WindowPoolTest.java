@@ -200,4 +200,19 @@ class WindowPoolTest {
     settle();
     assertThat(getClient(feed).deliveries).hasSize(1);
   }
+
+  @Test
+  void valuesStayInAFullPoolWhileSlowTakersMayFetchThem() {
+    putOnEachPartition(VALUE_BYTES);
+    subscribeAll().forEach(feed -> getClient(feed).send(new Operation.AwaitNotice(feed)));
+    settle();
+    long logBytes = fixture.shards.stream().mapToLong(shard -> shard.logBytes).sum();
+    for (int count = 0; count < 6; count++) {
+      runChecks();
+    }
+
+    assertThat(countWindowValues()).isEqualTo(MAX_VALUE_COUNT);
+    assertThat(fixture.shards.stream().mapToLong(shard -> shard.logBytes).sum() - logBytes)
+        .isLessThan(VALUE_BYTES);
+  }
 }

@@ -16,14 +16,20 @@ import lockstep.shard.topic.TopicCommand;
 import lockstep.shard.topic.TopicTable;
 
 /**
- * Frees the windows of subscriptions whose takers have stopped, and the largest windows while the
- * server's pool is nearly full. Delivered values stay, and the others stay in the log.
+ * Frees the windows of subscriptions whose takers have stopped. If the server's pool is nearly
+ * full, it also frees those whose takers are stuck, and if it is overfull, the largest. Delivered
+ * values stay, and the others stay in the log.
  */
 final class IdleWindows {
   /** The next take may have to read a segment from its start, so it must be rare. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** Since {@code startNanos}, a window has had no taker at a check, and delivered no new value. */
+  /** Reading a value again uses up the catch-up rate, so a slow taker gets time to fetch it. */
+  private static final long STUCK_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * Since {@code startNanos}, a window could be freed at each check, and delivered no new value.
+   */
   private record IdlePeriod(long highestDeliveredId, long startNanos) {}
 
   private final Term term;
@@ -45,10 +51,12 @@ final class IdleWindows {
   /** During a shortage of heap, a window is freed once two checks have found it idle. */
   void checkAllWindows() {
     budget.measureAllWindows();
-    if (term.memory.windows.isNearlyFull()) {
+    if (term.memory.windows.isOverfull()) {
       rewindLargestWindows();
     }
     boolean isShortOfHeap = budget.isShortOfHeap();
+    boolean isPoolNearlyFull = term.memory.windows.isNearlyFull();
+    long timeoutNanos = isPoolNearlyFull ? STUCK_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
     long nowNanos = term.context.nanoTime();
     Map<Channel, IdlePeriod> previousPeriods = periodsByWindow;
     periodsByWindow = new HashMap<>();
@@ -56,7 +64,7 @@ final class IdleWindows {
       for (Feed feed : partition.getFeeds()) {
         Channel window = feed.getWindow();
         if (window == null
-            || window.hasTaker()
+            || (window.hasTaker() && !isPoolNearlyFull)
             || window.countAllValues() == 0
             || feeder.isBusy(feed)) {
           continue;
@@ -65,7 +73,8 @@ final class IdleWindows {
         IdlePeriod period = previousPeriods.get(window);
         if (period == null || period.highestDeliveredId() != highestDeliveredId) {
           periodsByWindow.put(window, new IdlePeriod(highestDeliveredId, nowNanos));
-        } else if (isShortOfHeap || nowNanos - period.startNanos() >= IDLE_TIMEOUT_NANOS) {
+        } else if ((isShortOfHeap && !window.hasTaker())
+            || nowNanos - period.startNanos() >= timeoutNanos) {
           rewindFeed(feed);
         } else {
           periodsByWindow.put(window, period);
@@ -83,7 +92,7 @@ final class IdleWindows {
                     .reversed()
                     .thenComparing(Feed::getName))
             .toList();
-    for (int index = 0; index < feeds.size() && term.memory.windows.isNearlyFull(); index++) {
+    for (int index = 0; index < feeds.size() && term.memory.windows.isOverfull(); index++) {
       rewindFeed(feeds.get(index));
     }
   }
