@@ -509,9 +509,10 @@ final class Replica {
     ReplicaRole recoveryRole = recovery.findRole();
     if (recoveryRole != null) {
       return recoveryRole;
-    } else if (raft.getLeader() != null) {
+    } else if (leadership != null) {
       return ReplicaRole.LEADER;
-    } else if (raft.isCandidate()) {
+    } else if (raft.isCandidate() || raft.getLeader() != null) {
+      // A leader without its state serves no request, so the shard still needs an election.
       return ReplicaRole.CANDIDATE;
     }
     return raft.getMembership().isVoter(getReplicaId())

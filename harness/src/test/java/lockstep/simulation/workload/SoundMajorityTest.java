@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import lockstep.admin.AdminReply.MemberStatus;
+import lockstep.admin.AdminReply.ReplicaRole;
 import lockstep.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,23 @@ class SoundMajorityTest {
 
     assertThat(nodes.awaitResult(nodes.connectClient().readCount(0))).isEqualTo(2);
     assertThat(nodes.getReplicaStatus(unloaded, 0).statistics()).isNull();
+  }
+
+  @Test
+  void shardWithoutALoadedReplicaReportsNoLeader() {
+    ScriptedNodes nodes = new ScriptedNodes(3, 1);
+    nodes.awaitResult(nodes.connectClient().increment(0, 4_000_000));
+    nodes.scheduler.runFor(3 * SECOND);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    for (SimulatedServer server : servers) {
+      server.setHeapBytes(3_000_000);
+      restartServer(server);
+    }
+    nodes.assertUnanswered(nodes.connectClient().readCount(0));
+
+    assertThat(servers.stream().map(server -> nodes.getReplicaStatus(server, 0)))
+        .allMatch(replica -> replica.statistics() == null)
+        .noneMatch(replica -> replica.role() == ReplicaRole.LEADER);
   }
 
   @Test
