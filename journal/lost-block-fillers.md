@@ -15,4 +15,4 @@ A subscription that needed a dropped value is lagged at once, and a later seek p
 **Wrong guess.** A rewind of an idle window counts values, so it must not pass a gap. Raising the highest delivered id did not prevent that, because a rewind drops all unblocked values whatever their ids.
 `BlockDropTest` showed the loss. Two marks with one id are now the barrier.
 
-**Limit.** If a server dies between writing the fillers of a `force` and publishing its snapshot, the repeated command finds no damage, and the subscriptions pass the gap without lagging.
+**Order.** A filler hides the damage, so it is written only after the lag is durable: in the log, or in the first snapshot of a `force` ([K751](bugs/k751-crash-in-force-hides-a-gap.md)).

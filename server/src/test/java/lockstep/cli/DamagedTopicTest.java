@@ -26,6 +26,7 @@ import lockstep.client.channel.StartPosition;
 import lockstep.client.channel.TopicOptions;
 import lockstep.handle.LaggedException;
 import lockstep.handle.PutOptions;
+import lockstep.local.FileTrees;
 import lockstep.local.LocalCluster;
 import lockstep.local.LocalClusterOptions;
 import lockstep.recovery.BackupFile;
@@ -81,9 +82,13 @@ class DamagedTopicTest {
   }
 
   private static Path findSegment(LocalCluster cluster, int nodeId) throws IOException {
+    return findFile(cluster, nodeId, "topic-");
+  }
+
+  private static Path findFile(LocalCluster cluster, int nodeId, String prefix) throws IOException {
     try (Stream<Path> files = Files.list(cluster.getDataDirectory(nodeId))) {
       return files
-          .filter(file -> file.getFileName().toString().startsWith("topic-"))
+          .filter(file -> file.getFileName().toString().startsWith(prefix))
           .findFirst()
           .orElseThrow();
     }
@@ -227,6 +232,58 @@ class DamagedTopicTest {
       }
       assertOnlyLoss(cluster, lostBlocks);
       assertThat(status).startsWith("UNHEALTHY");
+    }
+  }
+
+  /** Stops all servers, damages one block on node 0, and returns that block. */
+  private static TopicBlock killServersAndDamageBlock(LocalCluster cluster) throws IOException {
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      cluster.kill(nodeId);
+    }
+    TopicBlock block = readBlocks(findSegment(cluster, 0)).get(5);
+    damageBlocks(findSegment(cluster, 0), block);
+    return block;
+  }
+
+  private static void runForce(LocalCluster cluster) throws IOException {
+    waitForOutput("CONTINUES FROM", "force", "--servers", cluster.getServerList(), "--dry-run");
+    runCommand("force", "--servers", cluster.getServerList(), "--accept-data-loss").requireOutput();
+  }
+
+  @Test
+  void forceReportsTheGapAfterACrashBeforeItsSnapshot() throws Exception {
+    try (LocalCluster cluster = startWithBacklog(3)) {
+      TopicBlock lostBlock = killServersAndDamageBlock(cluster);
+      cluster.restart(0);
+      String servers = cluster.getServerList();
+      waitForOutput("CONTINUES FROM", "force", "--servers", servers, "--dry-run");
+      // A directory with the name of the first temporary snapshot file halts the server.
+      Path blockedFile = Path.of(findFile(cluster, 0, "snapshot-") + "-1.tmp");
+      Files.createDirectories(blockedFile.resolve("child"));
+      assertThat(runCommand("force", "--servers", servers, "--accept-data-loss").exitCode())
+          .isOne();
+      FileTrees.deleteRecursively(blockedFile);
+      cluster.restart(0);
+
+      runForce(cluster);
+
+      assertOnlyLoss(cluster, lostBlock);
+    }
+  }
+
+  @Test
+  void unchosenFileLosesOnlyTheDamagedBlocks() throws Exception {
+    try (LocalCluster cluster = startWithBacklog(3)) {
+      TopicBlock lostBlock = killServersAndDamageBlock(cluster);
+      cluster.restart(1);
+      runForce(cluster);
+      cluster.restart(0);
+      waitForOutput("unchosen-*", "status", "--servers", cluster.getServerList());
+
+      try (BackupFile backup = BackupFile.verify(findFile(cluster, 0, "unchosen-"));
+          LocalCluster restored = LocalCluster.start(createOptions("saved", 1).setBackup(backup))) {
+        assertOnlyLoss(restored, lostBlock);
+      }
     }
   }
 

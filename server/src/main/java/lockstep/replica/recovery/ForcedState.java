@@ -1,6 +1,7 @@
 package lockstep.replica.recovery;
 
 import java.io.IOException;
+import java.util.List;
 import lockstep.raft.Membership;
 import lockstep.replica.context.NodeServices;
 import lockstep.replica.topic.SegmentStreams;
@@ -9,6 +10,7 @@ import lockstep.shard.StateMachine;
 import lockstep.storage.SegmentFiles;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.SnapshotStore;
+import lockstep.storage.TopicBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,9 @@ public record ForcedState(StateMachine machine, @Nullable SegmentFiles files, bo
       ownFiles.linkSegments(files);
     }
     ownFiles.queueBlocks(machine.takeSealedBlocks());
-    SegmentStreams.dropDamagedBlocks(
-        shard, machine, ownFiles, services.directory().getDescriptor().version());
+    List<TopicBlock> fillers =
+        SegmentStreams.dropDamagedBlocks(
+            shard, machine, ownFiles, services.directory().getDescriptor().version());
     machine.startEpoch(epoch);
     StateMachine.Snapshot snapshot = machine.captureSnapshot();
     ownFiles.syncManifest(snapshot.getManifest());
@@ -41,5 +44,8 @@ public record ForcedState(StateMachine machine, @Nullable SegmentFiles files, bo
             services.snapshots(), shard, epoch, membership, snapshot.getManifest());
     snapshot.writeTo(writer.getOutput());
     writer.publish();
+    // After a crash before this write, the server reports the blocks as lost again.
+    ownFiles.queueBlocks(fillers);
+    ownFiles.syncManifest(snapshot.getManifest());
   }
 }

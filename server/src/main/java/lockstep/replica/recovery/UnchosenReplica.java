@@ -25,18 +25,23 @@ public record UnchosenReplica(
         shard,
         replicaId,
         shard);
-    SegmentStreams.dropDamagedBlocks(
-        shard, machine, files, services.directory().getDescriptor().version());
+    SegmentStreams.RangeReader reader =
+        SegmentStreams.createFillingReader(
+            files,
+            SegmentStreams.dropDamagedBlocks(
+                shard, machine, files, services.directory().getDescriptor().version()));
     services
         .unchosenFiles()
         .writeReplica(
             shard,
             services.directory().getOwnIncarnation(),
             replicaId,
-            archive -> writeShards(archive, services));
+            archive -> writeShards(archive, reader, services));
   }
 
-  private void writeShards(BackupArchive archive, NodeServices services) throws IOException {
+  private void writeShards(
+      BackupArchive archive, SegmentStreams.RangeReader reader, NodeServices services)
+      throws IOException {
     ClusterDescriptor descriptor = services.directory().getDescriptor();
     int shardCount = descriptor.shardCount();
     archive.writeManifest(
@@ -45,8 +50,7 @@ public record UnchosenReplica(
       archive.startShard(next);
       StateMachine state =
           next == shard ? machine : services.stateMachineFactory().createEmpty(next, shardCount);
-      SegmentStreams.openBackupStream(state.captureSnapshot(), files::readBlocks)
-          .transferTo(archive);
+      SegmentStreams.openBackupStream(state.captureSnapshot(), reader).transferTo(archive);
     }
   }
 }

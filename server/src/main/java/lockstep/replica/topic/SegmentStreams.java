@@ -5,8 +5,11 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import lockstep.shard.StateMachine;
 import lockstep.storage.LostRange;
 import lockstep.storage.SegmentFiles;
@@ -66,17 +69,37 @@ public final class SegmentStreams {
   /**
    * Deletes the values whose blocks {@code files} lack or have damaged from {@code machine}, which
    * is the last copy of its history. The subscriptions that need them become lagged.
+   *
+   * @return the fillers of those blocks. They hide the damage, so {@code files} may get them only
+   *     once the changed state is durable
    */
-  public static void dropDamagedBlocks(
+  public static List<TopicBlock> dropDamagedBlocks(
       int shard, StateMachine machine, SegmentFiles files, int clusterVersion) throws IOException {
     files.writeQueuedBlocks();
+    List<TopicBlock> fillers = new ArrayList<>();
     for (SegmentManifest.Extent extent : machine.captureSnapshot().getManifest().extents()) {
       for (LostRange range : files.createScanner().findDamage(extent)) {
         LOGGER.error("shard {}: dropping the damaged blocks {} of a topic", shard, range);
         machine.dropBlocks(range, clusterVersion);
-        files.queueBlocks(machine.takeSealedBlocks());
+        fillers.addAll(machine.takeSealedBlocks());
       }
     }
+    return fillers;
+  }
+
+  /** Returns a reader of {@code files} that substitutes {@code fillers} for the damaged blocks. */
+  public static RangeReader createFillingReader(SegmentFiles files, List<TopicBlock> fillers) {
+    record Location(long segmentId, int position) {}
+    Map<Location, TopicBlock> fillersByLocation = new HashMap<>();
+    for (TopicBlock filler : fillers) {
+      fillersByLocation.put(new Location(filler.segmentId(), filler.position()), filler);
+    }
+    return (segmentId, position, endPosition) -> {
+      TopicBlock filler = fillersByLocation.get(new Location(segmentId, position));
+      return filler != null
+          ? List.of(filler.encode())
+          : files.readBlocks(segmentId, position, endPosition);
+    };
   }
 
   private static List<TopicBlock.Encoded> readNextBlocks(
