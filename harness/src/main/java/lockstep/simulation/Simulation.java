@@ -16,6 +16,7 @@ import lockstep.simulation.environment.SimulatedNetwork;
 import lockstep.simulation.environment.SimulationFailure;
 import lockstep.simulation.eviction.EvictionScenario;
 import lockstep.simulation.fault.FaultInjector;
+import lockstep.simulation.shortage.HeapScenario;
 import lockstep.simulation.workload.CapturedBackup;
 import lockstep.simulation.workload.RestoreCheck;
 import lockstep.simulation.workload.SimulatedWorkload;
@@ -38,6 +39,9 @@ public final class Simulation {
 
   /** The probability that a further cluster runs an {@link EvictionScenario}. */
   private static final double EVICTION_PROBABILITY = 0.1;
+
+  /** The same for a {@link HeapScenario}, in the seeds with small limits. */
+  private static final double HEAP_PROBABILITY = 0.4;
 
   /**
    * What a passing seed did.
@@ -107,6 +111,13 @@ public final class Simulation {
       EvictionScenario.runScenario(next, evicting.network, evicting.cluster);
       scheduler.addToFingerprint(next.getFingerprint());
     }
+    if (seed >= FIRST_SMALL_LIMITS_SEED && scheduler.drawBoolean(HEAP_PROBABILITY)) {
+      Scheduler next = new Scheduler(scheduler.getRandom().nextLong(), traceOutput);
+      Simulation filling = new Simulation(next, ClusterProfile.drawProfile(next), 0);
+      HeapScenario.runScenario(next, filling.network, filling.cluster);
+      scheduler.addToFingerprint(next.getFingerprint());
+      simulation.cluster.getReachedLimits().addAll(filling.cluster.getReachedLimits());
+    }
     return new Summary(
         scheduler.getFingerprint(),
         scheduler.getTime(),
@@ -153,7 +164,10 @@ public final class Simulation {
     ScaledLimits limits = cluster.findScaledLimits();
     if (limits != null) {
       workload.scaleLimits(
-          limits.maxValueBytes(), limits.queues().maxRemoteBytes(), cluster.getProfile().shardCount());
+          limits.maxValueBytes(),
+          limits.queues().maxRemoteBytes(),
+          limits.windows(),
+          cluster.getProfile().shardCount());
     }
     return workload;
   }

@@ -20,7 +20,7 @@
  * principal's grant and a quota change three times under faults.
  *
  * <p>Seeds from 1,000,000,000 on also draw {@code ScaledLimits}, which {@code BulkWorkload} reaches
- * and {@code LimitCheckingLeader} checks.
+ * and {@code LimitCheckingLeader} checks. Four in ten of them also run a {@code HeapScenario}.
  *
  * <h2>Checks during the faults</h2>
  *

@@ -609,6 +609,12 @@ final class PlantedBugs {
             "false",
             Load.SMALL_LIMITS),
         new PlantedBug(
+            "every subscription may fill a window, whatever the heap",
+            "shard.leader.topic.Feeder",
+            "!pool.tryStartRefill(queue.subscription, need)",
+            "false",
+            Load.SMALL_LIMITS),
+        new PlantedBug(
             "a replica with a restart proof waits for the longest reported log",
             "replica.recovery.RecoveryGate",
             "|| (isOpen() && hasProvenMajority && hasTimeoutPassed)",

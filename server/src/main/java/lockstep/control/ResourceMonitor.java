@@ -34,8 +34,6 @@ public final class ResourceMonitor {
   /** Per tick, the log may grow by this fraction of the remaining heap, or by the minimum. */
   private static final int GROWTH_DIVISOR = 16;
 
-  private static final long MIN_GROWTH_BYTES = 1L << 20;
-
   /** A stalled disk may hold back this fraction of the state's memory in unsynced records. */
   private static final int UNSYNCED_DIVISOR = 32;
 
@@ -142,7 +140,9 @@ public final class ResourceMonitor {
     heapLevel = computeHeapLevel(heapBytes);
     publishLevel(freeBytes);
     long growthBytes =
-        Math.max(MIN_GROWTH_BYTES, (limits.maxStateBytes() - heapBytes) / GROWTH_DIVISOR);
+        Math.max(
+            services.memory().getQueueLimits().minGrowthBytes(),
+            (limits.maxStateBytes() - heapBytes) / GROWTH_DIVISOR);
     ResourceStatus sample =
         new ResourceStatus(
             diskLevel,

@@ -22,6 +22,8 @@ import lockstep.protocol.Limits;
  * @param maxRemoteBytes size of the values that a transaction may read from other shards
  * @param clientOverloadBytes waiting output of a forwarded client above which its further messages
  *     are not handled
+ * @param maxUnreleasedCount requests of one session that are unanswered or have retained results
+ * @param minGrowthBytes size by which the log may grow per tick, however full the heap is
  */
 public record QueueLimits(
     int targetEntryBytes,
@@ -33,7 +35,9 @@ public record QueueLimits(
     int maxOutboxBytes,
     int maxResentBytes,
     int maxRemoteBytes,
-    int clientOverloadBytes) {
+    int clientOverloadBytes,
+    int maxUnreleasedCount,
+    int minGrowthBytes) {
   public static final QueueLimits DEFAULTS =
       new QueueLimits(
           /* targetEntryBytes= */ 64 << 10,
@@ -45,7 +49,9 @@ public record QueueLimits(
           /* maxOutboxBytes= */ 64 << 20,
           /* maxResentBytes= */ 4 << 20,
           /* maxRemoteBytes= */ Limits.MAX_TRANSACTION_BYTES,
-          /* clientOverloadBytes= */ 32 << 20);
+          /* clientOverloadBytes= */ 32 << 20,
+          /* maxUnreleasedCount= */ Limits.MAX_UNRELEASED_REQUESTS,
+          /* minGrowthBytes= */ 1 << 20);
 
   /** Unread input above which a loop, which must be stuck, loses the messages that may be lost. */
   public static final long MAX_LOOP_INPUT_BYTES = 64L << 20;

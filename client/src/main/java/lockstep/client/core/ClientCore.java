@@ -21,6 +21,7 @@ import lockstep.client.session.LoopAction;
 import lockstep.client.session.Request;
 import lockstep.client.session.RequestFailure;
 import lockstep.client.session.ResultHandler;
+import lockstep.client.session.WindowLimits;
 import lockstep.protocol.ClientMessage;
 import lockstep.protocol.Limits;
 import lockstep.protocol.ObjectKind;
@@ -105,6 +106,11 @@ public final class ClientCore {
           }
         });
     return connected;
+  }
+
+  /** It must precede {@link #connect}. */
+  public void setWindowLimits(WindowLimits limits) {
+    commands.windowLimits = limits;
   }
 
   /** Sets the name of the client's sessions. It must precede {@link #connect}. */

@@ -83,7 +83,7 @@ public final class ClientSession implements Request.Holder {
   /** For each bundle, the request before which it was sent. The two are resent together. */
   private final Map<BundleId, Long> installSequences = new HashMap<>();
 
-  private RequestWindow window = new RequestWindow();
+  private RequestWindow window;
   private State state = State.DETACHED;
   private ClientMessage.SessionNonce nonce;
 
@@ -112,6 +112,7 @@ public final class ClientSession implements Request.Holder {
     this.scheduler = commands.scheduler;
     this.random = random;
     this.nonce = createNonce(random);
+    window = new RequestWindow(commands.windowLimits);
   }
 
   private static ClientMessage.SessionNonce createNonce(RandomGenerator random) {
@@ -350,7 +351,7 @@ public final class ClientSession implements Request.Holder {
   /** Forgets the shard's session, and returns its requests. */
   private RequestWindow reset() {
     RequestWindow oldWindow = window;
-    window = new RequestWindow();
+    window = new RequestWindow(commands.windowLimits);
     state = State.DETACHED;
     id = 0;
     nonce = createNonce(random);

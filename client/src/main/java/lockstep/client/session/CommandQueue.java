@@ -21,6 +21,8 @@ public final class CommandQueue {
   /** The name that the client gives its sessions, or empty. */
   public volatile String clientName = "";
 
+  public volatile WindowLimits windowLimits = WindowLimits.DEFAULTS;
+
   public final ClientScheduler scheduler;
   private final Consumer<ClientCommand> consumer;
   private final AtomicReference<@Nullable ClientCommand> newest = new AtomicReference<>();

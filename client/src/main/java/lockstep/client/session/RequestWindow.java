@@ -11,19 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one session: those that wait for a sequence number, and those that have one and
- * no answer. Numbers requests only within the bounds of {@link Limits}.
+ * no answer. Numbers requests only within its {@link WindowLimits}.
  */
 public final class RequestWindow {
-  /** Results that the shard may retain before the client sends a release on its own. */
-  public static final int RELEASE_THRESHOLD_COUNT = 2048;
-
-  public static final int MAX_UNANSWERED_COUNT =
-      Limits.MAX_UNRELEASED_REQUESTS - RELEASE_THRESHOLD_COUNT;
-
-  // Requests that can wait on the shard stay below these, so that those which end the wait fit.
-  private static final int MAX_YIELDING_COUNT = MAX_UNANSWERED_COUNT / 16 * 15;
-  public static final int MAX_YIELDING_BYTES = Limits.MAX_UNANSWERED_REQUEST_BYTES / 16 * 15;
-
+  private final WindowLimits limits;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
 
   /** Requests that {@link Request#yieldsWindow yield}. They are older than {@link #waiting}. */
@@ -39,6 +30,10 @@ public final class RequestWindow {
   private int retainedCount;
   private long retainedBytes;
 
+  RequestWindow(WindowLimits limits) {
+    this.limits = limits;
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -49,8 +44,8 @@ public final class RequestWindow {
 
   /** Removes and returns the next request that may be numbered, or returns null. */
   @Nullable Request pollSendable() {
-    if (unanswered.getSize() >= MAX_UNANSWERED_COUNT
-        || unansweredBytes >= Limits.MAX_UNANSWERED_REQUEST_BYTES) {
+    if (unanswered.getSize() >= limits.getMaxUnansweredCount()
+        || unansweredBytes >= limits.maxUnansweredBytes()) {
       return null;
     }
     if (!yielded.isEmpty() && hasCapacityForYielding(yielded.element())) {
@@ -67,8 +62,8 @@ public final class RequestWindow {
 
   private boolean hasCapacityForYielding(Request request) {
     return unansweredYieldingCount == 0
-        || (unanswered.getSize() < MAX_YIELDING_COUNT
-            && unansweredBytes + request.getEncodedBytes() < MAX_YIELDING_BYTES);
+        || (unanswered.getSize() < limits.getMaxYieldingCount()
+            && unansweredBytes + request.getEncodedBytes() < limits.getMaxYieldingBytes());
   }
 
   /** Counts {@code request} as unanswered, and returns its sequence number. */
@@ -128,7 +123,7 @@ public final class RequestWindow {
   }
 
   boolean isReleaseDue() {
-    return retainedCount >= RELEASE_THRESHOLD_COUNT
+    return retainedCount >= limits.getReleaseThresholdCount()
         || retainedBytes >= Limits.RELEASE_THRESHOLD_BYTES;
   }
 

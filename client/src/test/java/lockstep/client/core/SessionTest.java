@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import lockstep.client.channel.queue.ParkingCredit;
-import lockstep.client.session.RequestWindow;
 import lockstep.client.session.ResultHandler;
+import lockstep.client.session.WindowLimits;
 import lockstep.protocol.BundleId;
 import lockstep.protocol.Call;
 import lockstep.protocol.ClientMessage;
@@ -190,7 +190,7 @@ class SessionTest {
   @Test
   void releasesResultsBehindAParkedRequestWithoutALaterRequest() {
     submit(PUT, 1);
-    submit(ACK, RequestWindow.RELEASE_THRESHOLD_COUNT + 1);
+    submit(ACK, WindowLimits.DEFAULTS.getReleaseThresholdCount() + 1);
     leader.acceptAttach();
     long last = leader.drain().size();
     LongStream.range(2, last).forEach(sequence -> leader.reply(sequence, DONE));
@@ -214,12 +214,12 @@ class SessionTest {
   void holdsRequestsBeyondTheWindow() {
     submit(ACK, Limits.MAX_UNRELEASED_REQUESTS + 1);
     leader.acceptAttach();
-    assertThat(leader.drain()).hasSize(RequestWindow.MAX_UNANSWERED_COUNT);
+    assertThat(leader.drain()).hasSize(WindowLimits.DEFAULTS.getMaxUnansweredCount());
     leader.reply(1, DONE);
     assertThat(leader.drain())
         .containsExactly(
             new ClientMessage.Request(
-                0, SESSION_ID, RequestWindow.MAX_UNANSWERED_COUNT + 1, 2, 0, ACK));
+                0, SESSION_ID, WindowLimits.DEFAULTS.getMaxUnansweredCount() + 1, 2, 0, ACK));
   }
 
   @Test

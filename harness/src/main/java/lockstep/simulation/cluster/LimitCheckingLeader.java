@@ -8,6 +8,7 @@ import lockstep.shard.LeaderContext;
 import lockstep.shard.LinkMessage;
 import lockstep.shard.ShardLeader;
 import lockstep.shard.link.Link;
+import lockstep.shard.session.Session;
 import lockstep.shard.state.ShardState;
 
 /** Checks one leader against the {@link ScaledLimits}, and records those that it reaches. */
@@ -96,6 +97,11 @@ final class LimitCheckingLeader extends ForwardingLeader {
       checkSize("an outbox", link.getOutboxBytes(), 2L * maxOutboxBytes);
       if (link.getOutboxBytes() >= maxOutboxBytes) {
         reachedLimits.add(ReachedLimit.OUTBOX);
+      }
+    }
+    for (Session session : state.sessions.getSessions()) {
+      if (session.getUnreleasedCount() >= limits.windows().getMaxUnansweredCount()) {
+        reachedLimits.add(ReachedLimit.WINDOW);
       }
     }
     return leader.takeEntry();

@@ -9,5 +9,9 @@ public enum ReachedLimit {
   /** An outbox had its largest size. */
   OUTBOX,
   /** A grant had at least half of what a transaction may read. */
-  GRANT
+  GRANT,
+  /** A session had as many unreleased requests as its client may leave unanswered. */
+  WINDOW,
+  /** The state of a server was above {@code max-state-size}. */
+  HEAP
 }

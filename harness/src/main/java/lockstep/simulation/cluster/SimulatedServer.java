@@ -125,15 +125,24 @@ public final class SimulatedServer {
     setLimits(ResourceLimits.createDefaults(bytes));
   }
 
+  /** Sets the maximum heap and {@code max-state-size} of later starts. */
+  public void setHeapBytes(long heapBytes, long maxStateBytes) {
+    changeSizes(heapBytes, maxStateBytes, options.limits().maxTopicBytes());
+  }
+
   /** Sets {@code max-topic-size} for later starts. */
   public void setMaxTopicBytes(long bytes) {
+    changeSizes(options.limits().heapBytes(), options.limits().maxStateBytes(), bytes);
+  }
+
+  private void changeSizes(long heapBytes, long maxStateBytes, long maxTopicBytes) {
     ResourceLimits limits = options.limits();
     setLimits(
         new ResourceLimits(
             limits.diskReserveBytes(),
-            limits.heapBytes(),
-            limits.maxStateBytes(),
-            bytes,
+            heapBytes,
+            maxStateBytes,
+            maxTopicBytes,
             limits.maxClientConnections(),
             limits.maxConnectionsPerHost()));
   }

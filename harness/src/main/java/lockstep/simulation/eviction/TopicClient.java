@@ -67,17 +67,31 @@ public final class TopicClient {
     return ((Result.Statistics) result).statistics().bufferedCount();
   }
 
-  /** Repeats {@code request} after a refusal or a lost session. */
+  public ClientCore getCore() {
+    return core;
+  }
+
   private void runRequest(ObjectName name, TopicRequest request) {
+    runUntilAccepted(new Operation.UseTopic(name, request));
+  }
+
+  /** Repeats {@code operation} after a refusal or a lost session. */
+  public void runUntilAccepted(Operation operation) {
     long deadline = scheduler.getTime() + timeout;
-    while (!(runOperation(new Operation.UseTopic(name, request)) instanceof Result.Done)) {
+    while (!isAccepted(runOperation(operation))) {
       if (scheduler.getTime() > deadline) {
-        throw new SimulationFailure("progress: " + request + " on " + name + " is refused");
+        throw new SimulationFailure("progress: " + operation + " is refused");
       }
     }
   }
 
-  private Result runOperation(Operation operation) {
+  private static boolean isAccepted(Result result) {
+    return result instanceof Result.Done
+        || result instanceof Result.TopicOpened
+        || result instanceof Result.ChannelOpened;
+  }
+
+  public Result runOperation(Operation operation) {
     CompletableFuture<Result> result = new CompletableFuture<>();
     core.submit(
         operation,

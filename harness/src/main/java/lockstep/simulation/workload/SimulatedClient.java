@@ -48,6 +48,7 @@ public final class SimulatedClient {
     transducers = new TransducerActions(context);
     lifecycle = new LifecycleActions(context);
     inspection = new InspectionActions(context);
+    core.setWindowLimits(profile.windowLimits);
     core.setClientName(HistoryEvent.ListedValue.getClientName(clientId));
     var unused = core.connect(ClientCore.NO_TIMEOUT);
   }

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import lockstep.checker.HistoryChecker;
 import lockstep.checker.HistoryEvent;
 import lockstep.checker.SnapshotLossChecker;
+import lockstep.client.session.WindowLimits;
 import lockstep.protocol.ObjectName;
 import lockstep.shard.object.WatchTable;
 import lockstep.simulation.environment.Scheduler;
@@ -62,7 +63,9 @@ public final class SimulatedWorkload {
   }
 
   /** Fits the values to small limits, and enables {@link #startBulkBurst}. */
-  public void scaleLimits(int maxValueBytes, int maxTransactionBytes, int shardCount) {
+  public void scaleLimits(
+      int maxValueBytes, int maxTransactionBytes, WindowLimits windows, int shardCount) {
+    profile.windowLimits = windows;
     profile.limitTransactionBytes(maxTransactionBytes);
     bulk = new BulkWorkload(scheduler, generation, shardCount, maxValueBytes);
   }

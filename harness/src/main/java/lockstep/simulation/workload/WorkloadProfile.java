@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import lockstep.checker.Effect;
 import lockstep.client.core.ClientCore;
+import lockstep.client.session.WindowLimits;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.simulation.environment.Scheduler;
@@ -74,6 +75,7 @@ final class WorkloadProfile {
   final long meanBurstInterval;
   final double keyPredictionProbability;
   final double transactionalPutProbability;
+  WindowLimits windowLimits = WindowLimits.DEFAULTS;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final List<Action> weightedActions = new ArrayList<>(List.of(Action.SWAP));

@@ -154,7 +154,7 @@ final class RequestAdmission {
     }
     // A dropped abandon comes again, and a queued request that it names is still cancelled.
     if (!session.waitingMessages.isEmpty()
-        && session.abandonedSequences.size() < Limits.MAX_UNRELEASED_REQUESTS) {
+        && session.abandonedSequences.size() < term.limits.maxUnreleasedCount()) {
       session.abandonedSequences.add(abandon.sequence());
     }
     submitMessage(session, abandon);
@@ -218,7 +218,7 @@ final class RequestAdmission {
     if (sequence > state.getNextSequence()) {
       gateway.detachSession(session, null);
     } else if (sequence == state.getNextSequence()
-        && state.getUnreleasedCount() >= 2 * Limits.MAX_UNRELEASED_REQUESTS) {
+        && state.getUnreleasedCount() >= 2 * term.limits.maxUnreleasedCount()) {
       return false;
     } else if (sequence == state.getNextSequence()
         || (pending != null && pending.isAbandonable())) {
@@ -396,7 +396,7 @@ final class RequestAdmission {
     if (client == null || !client.hasSuccessor(first) || !canAdmitSuccessors(session, first)) {
       return;
     }
-    int maxCount = Limits.MAX_UNRELEASED_REQUESTS - session.session.getUnreleasedCount();
+    int maxCount = term.limits.maxUnreleasedCount() - session.session.getUnreleasedCount();
     ObjectName name = ((Operation.Transact) first.operation()).keys().get(0);
     SwapRun run = new SwapRun(term, session.getId(), name);
     ClientMessage.Request request = first;
@@ -420,7 +420,7 @@ final class RequestAdmission {
   }
 
   private boolean hasRoomForResult(Session session, Operation operation) {
-    return session.getUnreleasedCount() < Limits.MAX_UNRELEASED_REQUESTS
+    return session.getUnreleasedCount() < term.limits.maxUnreleasedCount()
         && session.getRetainedBytes() <= Limits.MAX_RETAINED_RESULT_BYTES
         && !term.memory.mustAwaitRelease(session, operation);
   }

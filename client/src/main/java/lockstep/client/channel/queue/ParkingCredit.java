@@ -2,7 +2,7 @@ package lockstep.client.channel.queue;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
-import lockstep.client.session.RequestWindow;
+import lockstep.client.session.WindowLimits;
 import lockstep.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,7 @@ public final class ParkingCredit {
     }
     return (requestCount < SHARED_REQUEST_COUNT && byteCount < SHARED_BYTES)
         || (requestCount < MAX_WRITE_COUNT
-            && byteCount + lane.neededBytes < RequestWindow.MAX_YIELDING_BYTES
+            && byteCount + lane.neededBytes < WindowLimits.DEFAULTS.getMaxYieldingBytes()
             && !lane.isUsed());
   }
 
