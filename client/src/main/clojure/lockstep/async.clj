@@ -258,7 +258,8 @@
     :key       values with an equal key are held one at a time, by all takers together, in the
                order in which they joined the queue. A key is a string, keyword, symbol, integer,
                boolean, character, enum constant, UUID or handle, or a collection of those, of at
-               most 512 encoded bytes. Keys are compared by =, and nil is no key
+               most 512 encoded bytes. Keys are compared by =, and nil is no key. A record counts
+               as the map of its entries, none of which may be nil
 
   A put with options waits for room like any other, and the options count toward the value's 4 MiB.
   A delay starts when the channel accepts the value. At its end the value joins the queue even if a

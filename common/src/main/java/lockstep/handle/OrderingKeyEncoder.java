@@ -1,6 +1,7 @@
 package lockstep.handle;
 
 import clojure.lang.BigInt;
+import clojure.lang.IRecord;
 import clojure.lang.Keyword;
 import clojure.lang.Numbers;
 import clojure.lang.Symbol;
@@ -42,6 +43,9 @@ final class OrderingKeyEncoder {
     } else if (key instanceof Set<?> set) {
       return encodeElements(SET_TAG, set);
     } else if (key instanceof Map<?, ?> map) {
+      if (key instanceof IRecord) {
+        requireNoNilField(map);
+      }
       return encodeElements(MAP_TAG, map.entrySet());
     } else if (key instanceof Map.Entry<?, ?> entry) {
       return encodeElements(LIST_TAG, Arrays.asList(entry.getKey(), entry.getValue()));
@@ -59,6 +63,21 @@ final class OrderingKeyEncoder {
     writer.writeByte(SCALAR_TAG);
     writer.writeRaw(scalar, 0, scalar.length);
     return writer.toByteArray();
+  }
+
+  /** A version of the class without that field has the same record, but other bytes for it. */
+  private static void requireNoNilField(Map<?, ?> record) {
+    for (Map.Entry<?, ?> entry : record.entrySet()) {
+      if (entry.getValue() == null) {
+        throw new IllegalArgumentException(
+            "an ordering key cannot contain a "
+                + record.getClass().getName()
+                + " whose field "
+                + entry.getKey()
+                + " is nil, because a version of that record without the field is another key;"
+                + " use a map of the fields that all versions have, as from select-keys");
+      }
+    }
   }
 
   private byte[] encodeElements(int tag, Iterable<?> collection) {

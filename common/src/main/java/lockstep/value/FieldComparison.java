@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * of an argument counts as unchanged, although {@code equals} may compare its identity.
  */
 final class FieldComparison {
+  static final FieldComparison WITHOUT_LISTENER = new FieldComparison(unused -> {});
+
   private final Consumer<Object> copyListener;
 
   /** {@code copyListener} receives each mutable object that a modifiable copy has replaced. */

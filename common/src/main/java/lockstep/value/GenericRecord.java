@@ -56,6 +56,9 @@ public abstract class GenericRecord
   /** Whether this is in a key of an {@link UnusableTable}, which a shared object can expose. */
   private boolean isUnusableKey;
 
+  /** The reader's version of the class, if it has one, which cannot hold the entries. */
+  private transient @Nullable Class<?> declaredClass;
+
   protected GenericRecord() {}
 
   /** Returns a record of the same class with the given content. */
@@ -82,6 +85,14 @@ public abstract class GenericRecord
     GenericRecord copy = createCopy(descriptor, fields, extensions, metadata);
     copy.storedVersion = version;
     return copy;
+  }
+
+  final @Nullable Class<?> getDeclaredClass() {
+    return declaredClass;
+  }
+
+  final void setDeclaredClass(Class<?> type) {
+    declaredClass = type;
   }
 
   final GenericRecord markUnusableKey() {

@@ -134,6 +134,11 @@ final class JavaValues {
     }
     reader.requestClass(typeName);
     reader.substituteCount++;
-    return constant != null ? constant : new UnresolvedEnum(typeName, name);
+    if (constant != null) {
+      return constant;
+    }
+    Class<?> declaredClass = reader.findClass(typeName);
+    return new UnresolvedEnum(
+        typeName, name, declaredClass != null && declaredClass.isEnum() ? declaredClass : null);
   }
 }

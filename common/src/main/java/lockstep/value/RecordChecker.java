@@ -97,6 +97,12 @@ final class RecordChecker extends ValueReader {
     repeatedObjects.add(value);
   }
 
+  /** The decoded value is discarded. */
+  @Override
+  @Nullable Map<Object, Object> findStoredVersions() {
+    return null;
+  }
+
   /** The writer has had the classes that it needed. */
   @Override
   protected void requestClass(String name) {}

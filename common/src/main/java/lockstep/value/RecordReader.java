@@ -8,6 +8,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,9 @@ public final class RecordReader {
       reader.addUnheldRecord(stored);
     }
     GenericRecord generic = createGenericRecord(reader, resolved, entries, extensions);
+    if (type != null) {
+      generic.setDeclaredClass(type.constructor.getDeclaringClass());
+    }
     reader.addGenericRecord(generic);
     return generic;
   }
@@ -151,7 +156,6 @@ public final class RecordReader {
             : converted.withStoredVersion(
                 prototype.createCopy(stored, new PersistentArrayMap(entries), extensions, null));
       }
-      prototype = null;
     }
     return prototype == null
         ? createStoredVersion(reader, stored, entries, extensions)
@@ -174,52 +178,61 @@ public final class RecordReader {
       RecordDescriptor stored,
       @Nullable Object[] entries,
       @Nullable IPersistentMap extensions) {
+    @Nullable Object[] arguments = new Object[type.constructor.getParameterCount()];
+    Map<Object, Object> versions = reader.isInSortedKey ? null : reader.findStoredVersions();
     CodeResolver resolver = reader.codeResolver;
-    long previousReadCount = type.isJavaRecord ? resolver.countClockAndRandomReads() : 0;
-    Object record = createRecord(type, reader, stored, entries, extensions);
-    if (record == null || hasStoredFields(type, reader, record, entries)) {
+    boolean runsConstructor = versions != null && type.isJavaRecord;
+    long previousReadCount = runsConstructor ? resolver.countClockAndRandomReads() : 0;
+    Object record = createRecord(type, reader, stored, entries, extensions, arguments);
+    if (record == null
+        || (versions == null && !reader.isInSortedKey)
+        || hasStoredFields(type, record, entries)) {
       return record;
     }
     reader.convertedRecordCount++;
-    // A default value that depends on the clock or on random numbers must be stored.
-    if (record instanceof Record javaRecord
-        && !reader.holdsCode()
-        && !reader.isInSortedKey
-        && resolver.countClockAndRandomReads() == previousReadCount) {
-      StoredVersion.retainVersion(
-          reader,
-          javaRecord,
-          entries,
-          () -> createStoredVersion(reader, stored, entries, extensions));
+    if (versions != null) {
+      boolean usedClockOrRandom =
+          runsConstructor && resolver.countClockAndRandomReads() != previousReadCount;
+      StoredVersion version =
+          StoredVersion.captureVersion(
+              reader,
+              record,
+              entries,
+              () -> createStoredVersion(reader, stored, entries, extensions),
+              usedClockOrRandom ? UnrepeatableDefaults.findDefaults(record, arguments) : null);
+      if (version != null) {
+        versions.put(record, version);
+      }
     }
     return record;
   }
 
-  /**
-   * Returns false if a field of {@code record} was added, omitted, filled or given another type, or
-   * in a sorted key changed in any way.
-   */
+  /** Returns false if a field of {@code record} was added, omitted or changed in any way. */
   private static boolean hasStoredFields(
-      RecordType type, ValueReader reader, Object record, @Nullable Object[] entries) {
+      RecordType type, Object record, @Nullable Object[] entries) {
     boolean isSame = type.layout.hasSameKeysAndTypes(entries);
-    if (isSame && reader.isInSortedKey && record instanceof Record javaRecord) {
-      return new FieldComparison(unused -> {}).findChangedField(entries, javaRecord) < 0;
-    }
     for (int index = 0; type.isJavaRecord && isSame && index < type.keys.length; index++) {
+      Object storedValue = entries[2 * index + 1];
+      Object value = Reflection.getValue(type.fields[index], record);
       isSame =
-          entries[2 * index + 1] != null || Reflection.getValue(type.fields[index], record) == null;
+          type.layout.defaultValues[index] != null
+              ? Objects.equals(value, storedValue)
+              : FieldComparison.WITHOUT_LISTENER.isCopy(storedValue, value);
     }
     return isSame;
   }
 
-  /** Returns null if this version of the class cannot hold the entries. */
+  /**
+   * Returns null if this version of the class cannot hold the entries. Fills {@code arguments} with
+   * those of the constructor.
+   */
   private static @Nullable Object createRecord(
       RecordType type,
       ValueReader reader,
       RecordDescriptor stored,
       @Nullable Object[] entries,
-      @Nullable IPersistentMap extensions) {
-    @Nullable Object[] arguments = new Object[type.constructor.getParameterCount()];
+      @Nullable IPersistentMap extensions,
+      @Nullable Object[] arguments) {
     if (type.layout.hasSameKeys(entries)) {
       for (int index = 0; index < type.keys.length; index++) {
         arguments[index] = entries[2 * index + 1];
@@ -290,7 +303,7 @@ public final class RecordReader {
     }
     reader.startSnapshots();
     Record record = (Record) type.constructor.newInstance(arguments);
-    FieldComparison comparison = new FieldComparison(unused -> {});
+    FieldComparison comparison = FieldComparison.WITHOUT_LISTENER;
     @Nullable Object[] values = RecordType.getFieldValues(record);
     boolean isChanged = false;
     boolean fillsField = false;

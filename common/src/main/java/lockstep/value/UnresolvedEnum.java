@@ -2,9 +2,26 @@ package lockstep.value;
 
 import org.jspecify.annotations.Nullable;
 
-/** A constant of an enum that this process does not have. It re-encodes unchanged. */
+/**
+ * An enum constant that this process does not have. It re-encodes unchanged.
+ *
+ * @param declaredClass the reader's version of the enum, if it has one
+ */
 @SuppressWarnings("ComparableType") // It may be compared with a resolved constant.
-record UnresolvedEnum(String typeName, String name) implements Comparable<Object> {
+record UnresolvedEnum(String typeName, String name, @Nullable Class<?> declaredClass)
+    implements Comparable<Object> {
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof UnresolvedEnum constant
+        && typeName.equals(constant.typeName)
+        && name.equals(constant.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * typeName.hashCode() + name.hashCode();
+  }
+
   @Override
   public int compareTo(Object other) {
     if (equals(other)) {

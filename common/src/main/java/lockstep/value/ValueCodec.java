@@ -88,6 +88,14 @@ public final class ValueCodec {
     }
   }
 
+  /**
+   * Returns whether {@code copy} has the content of {@code decoded}, which this run has decoded. A
+   * default value from the clock or from random numbers may differ, as it does in each decoding.
+   */
+  public boolean isDecodedCopy(@Nullable Object decoded, @Nullable Object copy) {
+    return EncodingComparison.isCopy(decoded, copy, codeResolver);
+  }
+
   private byte[] writeAndCheck(ValueWriter writer, @Nullable Object value) {
     writer.checksRecords = true;
     writer.writeValue(value);

@@ -89,6 +89,8 @@ public class ValueReader implements ScalarInput {
 
   private @Nullable IdentityHashMap<Object, SnapshotGraph> fieldSnapshots;
 
+  private @Nullable Map<Object, Object> storedVersions;
+
   private @Nullable String genericJavaRecordName;
   private @Nullable List<RecordReader.ResolvedType> recordTypes;
   private @Nullable List<StackTraceElement> frames;
@@ -178,6 +180,14 @@ public class ValueReader implements ScalarInput {
     if (input.hasRemaining()) {
       throw new MalformedDataException("unexpected bytes from offset " + input.getOffset());
     }
+  }
+
+  /** As {@link CodeResolver#findStoredVersions}, or null if no record keeps its stored version. */
+  @Nullable Map<Object, Object> findStoredVersions() {
+    if (storedVersions == null && !holdsCode()) {
+      storedVersions = codeResolver.findStoredVersions();
+    }
+    return storedVersions;
   }
 
   /** Returns the snapshots that {@link StoredVersion} has taken of each field value. */
@@ -545,7 +555,12 @@ public class ValueReader implements ScalarInput {
 
   private Object readWithMetadata() {
     IPersistentMap metadata = readValue(IPersistentMap.class);
-    return requireType(readComposite(input.readByte()), IObj.class).withMeta(metadata);
+    IObj value = requireType(readComposite(input.readByte()), IObj.class);
+    IObj result = value.withMeta(metadata);
+    if (storedVersions != null && !storedVersions.isEmpty() && storedVersions.containsKey(value)) {
+      storedVersions.put(result, storedVersions.remove(value));
+    }
+    return result;
   }
 
   private Handle readHandle() {

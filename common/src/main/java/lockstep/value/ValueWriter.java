@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public class ValueWriter {
   @Nullable BitSet recordEndOffsets;
 
   private @Nullable IdentityHashMap<SnapshotGraph, Boolean> modificationsBySnapshots;
+  private @Nullable Map<Object, Object> storedVersions;
   private @Nullable List<RecordDescriptor> recordDescriptors;
   private @Nullable Map<StackTraceElement, Integer> frameIndexes;
   private @Nullable SharedObjects sharedObjects;
@@ -186,10 +188,25 @@ public class ValueWriter {
    * Returns the record whose content is written for {@code record}: its stored version, or itself.
    */
   Object selectVersion(Object record) {
-    if (record instanceof Record javaRecord) {
-      return StoredVersion.selectVersion(codeResolver, javaRecord, this::isModified);
+    if (record instanceof GenericRecord generic) {
+      return generic.getStoredVersion();
     }
-    return record instanceof GenericRecord generic ? generic.getStoredVersion() : record;
+    StoredVersion version = findStoredVersion(record);
+    return version == null || version.unrepeatableDefaults() != null
+        ? record
+        : version.original().get();
+  }
+
+  /** Returns what this run has converted {@code record} from, unless it has been modified. */
+  final @Nullable StoredVersion findStoredVersion(Object record) {
+    if (storedVersions == null) {
+      storedVersions = Objects.requireNonNullElse(codeResolver.findStoredVersions(), Map.of());
+    }
+    return !storedVersions.isEmpty()
+            && storedVersions.get(record) instanceof StoredVersion version
+            && version.isValid(this::isModified)
+        ? version
+        : null;
   }
 
   /** Compares {@code snapshots} only once, because many records can share them. */

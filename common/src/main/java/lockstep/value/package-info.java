@@ -20,9 +20,9 @@
  * <p>A stored field that the class lacks is dropped if its value is nil, and does not go to the
  * extension map. A primitive field widens, and that of a Java record also narrows if the number
  * stays the same. An unchanged record is not stored in its stored version if a default value used
- * the clock or random numbers. A sorted collection is sorted again if its keys are converted to
- * another version, also by their constructor, or if the {@code compareTo} that orders them has
- * changed.
+ * the clock or random numbers. Such a default matches any value in a compare-and-set. A sorted
+ * collection is sorted again if its keys are converted to another version, also by their
+ * constructor, or if the {@code compareTo} that orders them has changed.
  *
  * <p>A {@link GenericRecord} of a Clojure record has the hash, equality and printed form of the
  * original. It refuses the methods of its interfaces, an overridden {@code toString}, and a value
@@ -30,7 +30,8 @@
  * that prints its name, and an array is an {@code Object[]}. Both re-encode unchanged, as do an
  * {@code EnumSet}, an {@code EnumMap} and an exception. Decoding throws {@link MissingClassError}
  * if only the {@code equals} of an absent Java record tells two keys apart. A function that casts a
- * Java record to a class that cannot hold it, or tests for that class, is refused.
+ * record or an enum constant to a class that cannot hold it, or tests for that class, is refused
+ * ({@link SubstituteTypes}).
  *
  * <p>A hash map or set that the constructor of a Java record creates has its own order. The records
  * that a function captures, or reads from a static field, are copied field by field, like instances

@@ -117,3 +117,59 @@
       (is (= :lockstep/function-rejected (catch-error-type (swap! table vary-meta assoc :version 1))))
       (is (thrown-with-msg? RuntimeException #"Parcel cannot hold" @table))
       (is (= (create-table ((define-parcel new-fields) values)) @table)))))
+
+(defn- evaluate-form
+  "Compiles `form` against the current version of Parcel."
+  [form]
+  (binding [*ns* (the-ns 'lockstep.objects.record-version-test) *warn-on-reflection* false]
+    (eval form)))
+
+(deftest an-update-that-ships-the-class-does-not-convert-unchanged-records
+  (let [create-state #(let [parcel ((define-parcel '[^long id]) {:id 1})]
+                        {:parcels [parcel (with-meta parcel {:source :scan})] :booked #{parcel}})
+        state (create-atom (create-state))]
+    (define-parcel '[^double id ^long weight])
+    (is (= 2 (:count (swap! state (evaluate-form '(fn [state]
+                                                    (assoc state :count (count (filter #(instance? Parcel %) (:parcels state))))))))))
+    (is (= (assoc (create-state) :count 2) @state))
+    (is (= [nil {:source :scan}] (map meta (:parcels @state))))))
+
+(deftest type-tests-do-not-miss-a-record-that-the-class-cannot-hold
+  (doseq [[expected form] '[[:lockstep/function-rejected #(instance? Parcel %)]
+                            [:lockstep/function-rejected (partial instance? Parcel)]
+                            [:lockstep/function-rejected #(.isInstance (identity Parcel) %)]
+                            [:lockstep/function-rejected #(try (cast Parcel %) (catch ClassCastException _ nil))]
+                            [:lockstep/function-rejected #(instance? Comparable %)]
+                            [nil #(= Parcel (class %))]
+                            [nil #(= Parcel (.getClass %))]
+                            [nil #(= {:id 0.5} (into {} %))]
+                            [nil #(.endsWith (pr-str %) "Parcel{:id 0.5}")]
+                            [nil (do (defprotocol Item (parcel? [item]))
+                                     (extend-protocol Item Parcel (parcel? [_] true) Object (parcel? [_] false))
+                                     parcel?)]
+                            [nil (do (defmulti shippable? class)
+                                     (defmethod shippable? Parcel [_] true)
+                                     (defmethod shippable? :default [_] false)
+                                     shippable?)]]]
+    (let [parcels (create-atom [((define-parcel '[^double id]) {:id 0.5})])
+          _ (define-parcel '[^long id] 'Comparable '(compareTo [_ _] 0))
+          predicate (evaluate-form form)
+          create-parcel (evaluate-form '#(Parcel. 1))]
+      (is (= expected (catch-error-type (swap! parcels #(do (create-parcel) (filterv predicate %))))) (pr-str form))
+      (is (= 1 (count @parcels)) (pr-str form)))))
+
+(deftest no-catch-receives-the-refusal-of-a-key
+  (doseq [read-table [deref (comp :table meta) #(alter % identity)]]
+    (let [create-table #(hash-set ((define-parcel '[id note]) {:id 1 :note "fragile"}))
+          table (create-table)
+          parcels (fixture/create-ref table :meta {:table table})]
+      (define-parcel '[id])
+      (is (= :lockstep/function-rejected
+             (catch-error-type (ls/dosync (ref-set parcels (try (read-table parcels) (catch Exception _ #{})))))))
+      (is (= (create-table) @parcels)))))
+
+(deftest compare-and-set-matches-a-converted-record-with-an-array
+  (let [parcel (create-atom ((define-parcel '[label]) {:label (byte-array 1)}))]
+    (define-parcel '[label note])
+    (is (not (compare-and-set! parcel (assoc @parcel :note "fragile") :replaced)))
+    (is (compare-and-set! parcel @parcel :replaced))))

@@ -260,6 +260,97 @@ class JavaVersionsTest {
         .containsExactly("Driver[id=7]", "Driver[id=7, added=[]]", "Driver[id=7]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Objects.requireNonNull(java.time.Instant.now());"})
+  void updateKeepsAFieldThatItsConstructorWouldChange(String check) throws Exception {
+    String declaration = "record Rate(double price) { Rate { %s } }";
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            state.create(Map.of("rate", new Rate(0.25)));
+            state.updateVoid(map -> { map.put("other", new Rate(1)); return map; });
+            System.out.println(state.getValue().get("rate"));
+            """,
+            declaration.formatted(""),
+            declaration.formatted(check + "price = Math.floor(price);"));
+    assertThat(runVersions(versions, 0, 1, 0))
+        .containsExactly("Rate[price=0.25]", "Rate[price=0.0]", "Rate[price=0.25]");
+  }
+
+  @Test
+  void typeTestsDoNotMissAValueThatItsClassCannotHold() throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            if (state.create(createItems())) return;
+            printResult(state, "parcel", item -> Parcel.class.isInstance(item));
+            printResult(state, "parcel", Parcel.class::isInstance);
+            printResult(state, "parcel", item -> item instanceof Record);
+            printResult(state, "skill", item -> item instanceof Skill);
+            printResult(state, "parcel", item -> item.getClass() == Parcel.class);
+            printResult(state, "skill", item -> item.getClass() == Skill.class);
+            printResult(state, "skill", item -> !(item instanceof Parcel));
+            printResult(state, "parcel", item -> item instanceof Cargo);
+            printResult(state, "pallet", item -> item instanceof Cargo);
+            """,
+            """
+            sealed interface Cargo {}
+            record Parcel(long id, String note) implements Cargo {}
+            record Pallet() implements Cargo {}
+            enum Skill { FORKLIFT, HAZMAT }
+            static Map<Object, Object> createItems() {
+              return Map.of("parcel", new Parcel(1, "fragile"), "pallet", new Pallet(), "skill", Skill.HAZMAT);
+            }
+            static void printResult(Object state, String key, UpdateFunction<Object> test) {}
+            """,
+            """
+            sealed interface Cargo {}
+            record Parcel(long id) implements Cargo {}
+            enum Skill { FORKLIFT }
+            static Map<Object, Object> createItems() { return Map.of(); }
+            static void printResult(AtomHandle<Map<Object, Object>> state, String key, UpdateFunction<Object> test) {
+              try {
+                System.out.println(state.update(map -> { map.put("result", test.apply(map.get(key))); return map; }).get("result"));
+              } catch (LockstepException e) {
+                System.out.println(e.getMessage().contains("cannot hold it") ? "refused" : e);
+              }
+            }
+            """);
+    assertThat(runVersions(versions, 0, 1).get(1).lines())
+        .containsExactly(
+            "refused", "refused", "refused", "refused", "true", "true", "true", "true", "true");
+  }
+
+  @Test
+  void compareAndSetMatchesAConvertedRecord() throws Exception {
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            if (state.create(Map.of("receipt", new Receipt(new byte[1]), "parcel", new Parcel(1)))) return;
+            for (int change = 3; change >= 0; change--) {
+              Map<Object, Object> expected = state.getValue();
+              expected.put("parcel", ((Parcel) expected.get("parcel")).applyChange(change));
+              System.out.print(state.compareAndSet(expected, Map.of()) + " ");
+            }
+            """,
+            "record Receipt(byte[] signature) {} record Parcel(int id) { Parcel applyChange(int change) { return this; } }",
+            """
+            record Receipt(byte[] signature, String note) { Receipt(byte[] signature) { this(signature, null); } }
+            record Parcel(int id, UUID token, String label, String zone) {
+              Parcel {
+                token = token == null ? UUID.randomUUID() : token;
+                label = label == null ? "#" + token : label;
+                zone = zone == null ? "main" : zone;
+              }
+              Parcel(int id) { this(id, null, null, null); }
+              Parcel applyChange(int change) {
+                return new Parcel(change == 1 ? 2 : id, token, change == 2 ? "other" : label, change == 3 ? "other" : zone);
+              }
+            }
+            """);
+    assertThat(runVersions(versions, 0, 1)).endsWith("false false false true");
+  }
+
   @Test
   void updateStoresAChangeInsideADefaultValue() throws Exception {
     assertThat(

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Locale;
 import lockstep.protocol.FailureKind;
+import lockstep.wire.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that {@link Instrumenter} inserts at steps, handlers and array allocations. */
@@ -79,6 +80,9 @@ public final class Guard {
   public static void checkCaught(Throwable caught) {
     if (caught instanceof VirtualMachineError || caught instanceof LinkageError) {
       throw (Error) caught;
+    } else if (caught instanceof MalformedDataException refusal) {
+      // The caller's classes cannot represent a stored value.
+      throw refusal;
     }
     SandboxError violation = Meter.getCurrent().getViolation();
     if (violation != null) {

@@ -38,6 +38,7 @@ public final class Instrumenter extends ClassVisitor {
   private static final String GUARD = Type.getInternalName(Guard.class);
   private static final String REFLECTION_GUARD = "lockstep/sandbox/runtime/ReflectionGuard";
   private static final String MULTIMETHOD_CACHES = "lockstep/sandbox/runtime/MultimethodCaches";
+  private static final String VALUE_GUARDS = "lockstep/sandbox/runtime/ValueGuards";
   private static final String MAP_TYPE_TESTS = "lockstep/sandbox/runtime/MapTypeTests";
   private static final Set<String> MAP_INTERFACES =
       Set.of(
@@ -297,6 +298,13 @@ public final class Instrumenter extends ClassVisitor {
       redirectCall(call, REFLECTION_GUARD, getOperands(call));
       return;
     }
+    if ((isShipped || className.startsWith("clojure/core$"))
+        && call.getOpcode() != Opcodes.INVOKESTATIC
+        && isTypeQuery(call.owner, call.name, call.desc)) {
+      call.owner = call.name.equals("getClass") ? "java/lang/Object" : call.owner;
+      redirectCall(call, VALUE_GUARDS, getOperands(call));
+      return;
+    }
     if (IdentityGuards.isTableFactory(call.owner, call.name)) {
       String guards = Type.getInternalName(IdentityGuards.class);
       method.instructions.insert(
@@ -322,6 +330,12 @@ public final class Instrumenter extends ClassVisitor {
         replaceCall(method, call, replacement, operands);
       }
     }
+  }
+
+  /** Matches the instance methods that {@code ValueGuards} replaces. */
+  private static boolean isTypeQuery(String owner, String name, String descriptor) {
+    return (name.equals("getClass") && descriptor.equals("()Ljava/lang/Class;"))
+        || (owner.equals("java/lang/Class") && (name.equals("isInstance") || name.equals("cast")));
   }
 
   /** Matches a call that a class of any name may inherit from {@link Object}. */
@@ -434,7 +448,8 @@ public final class Instrumenter extends ClassVisitor {
       if (instruction instanceof InvokeDynamicInsnNode call) {
         for (int index = 0; index < call.bsmArgs.length; index++) {
           if (call.bsmArgs[index] instanceof Handle target
-              && GuardTable.hasGuards(target.getOwner())
+              && (GuardTable.hasGuards(target.getOwner())
+                  || isTypeQuery(target.getOwner(), target.getName(), target.getDesc()))
               && target.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
             call.bsmArgs[index] = addWrapperMethod(target, Type.getArgumentTypes(call.desc));
           }

@@ -176,7 +176,7 @@ public final class RunEnvironment {
     return localVars != null && localVars.contains(object);
   }
 
-  /** Returns the stored version of each Java record that this run has converted. */
+  /** Returns the stored version of each record that this run has converted. */
   public IdentityHashMap<Object, Object> getStoredVersions() {
     if (storedVersions == null) {
       storedVersions = new IdentityHashMap<>(2);

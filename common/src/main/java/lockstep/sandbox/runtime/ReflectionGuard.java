@@ -46,6 +46,13 @@ public final class ReflectionGuard {
         return replacement.invoke(null, operands);
       }
     }
+    if (target instanceof Class<?> tested && method.getName().matches("isInstance|cast")) {
+      ValueGuards.checkTypeTest(arguments[0], tested);
+    } else if (target != null
+        && method.getDeclaringClass() == Object.class
+        && method.getName().equals("getClass")) {
+      return ValueGuards.getClass(target);
+    }
     Object result = method.invoke(target, arguments);
     if (IdentityGuards.isTableFactory(Type.getInternalName(type), method.getName())) {
       IdentityGuards.checkCreatedTable(result);

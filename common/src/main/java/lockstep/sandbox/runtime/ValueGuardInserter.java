@@ -1,12 +1,14 @@
 package lockstep.sandbox.runtime;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import lockstep.function.Bundle;
 import lockstep.sandbox.guard.SharedDataGuards;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -23,8 +25,9 @@ final class ValueGuardInserter {
           "invokeInstanceMethod(Ljava/lang/Object;Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/Object;",
           "invokeNoArgInstanceMember(Ljava/lang/Object;Ljava/lang/String;Z)Ljava/lang/Object;");
 
-  /** The internal names of the bundle's Java records. */
-  private final Set<String> recordNames = new HashSet<>();
+  /** The internal names of the types to which a cast of a substitute value can fail wrongly. */
+  private final Set<String> guardedCastTypes =
+      new HashSet<>(Set.of("java/lang/Comparable", "java/lang/Enum", "java/lang/Record"));
 
   private final Set<String> enumNames = new HashSet<>();
 
@@ -34,9 +37,12 @@ final class ValueGuardInserter {
     this.hasPlaceholders = hasPlaceholders;
     for (Bundle.ShippedClass shipped : bundle.classes()) {
       ClassReader reader = new ClassReader(shipped.bytes());
-      if ("java/lang/Record".equals(reader.getSuperName())) {
-        recordNames.add(reader.getClassName());
-      } else if ((reader.getAccess() & Opcodes.ACC_ENUM) != 0) {
+      if ("java/lang/Record".equals(reader.getSuperName())
+          || (reader.getAccess() & (Opcodes.ACC_ENUM | Opcodes.ACC_INTERFACE)) != 0
+          || List.of(reader.getInterfaces()).contains("clojure/lang/IRecord")) {
+        guardedCastTypes.add(reader.getClassName());
+      }
+      if ((reader.getAccess() & Opcodes.ACC_ENUM) != 0) {
         enumNames.add(reader.getClassName());
       }
     }
@@ -72,12 +78,10 @@ final class ValueGuardInserter {
 
     @Override
     public void visitTypeInsn(int opcode, String type) {
-      if ((opcode == Opcodes.INSTANCEOF || opcode == Opcodes.CHECKCAST)
-          && recordNames.contains(type)) {
+      if (opcode == Opcodes.INSTANCEOF
+          || (opcode == Opcodes.CHECKCAST && guardedCastTypes.contains(type))) {
         super.visitInsn(Opcodes.DUP);
-        super.visitLdcInsn(type.replace('/', '.'));
-        callGuard(
-            ValueGuards.class, "checkRecordVersion", "(Ljava/lang/Object;Ljava/lang/String;)V");
+        guardTypeTest(Type.getObjectType(type));
       }
       if (opcode == Opcodes.INSTANCEOF && hasPlaceholders) {
         super.visitInsn(Opcodes.DUP);
@@ -88,6 +92,29 @@ final class ValueGuardInserter {
         return;
       }
       super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      if (bootstrap.getOwner().equals("java/lang/runtime/SwitchBootstraps")
+          && descriptor.startsWith("(L")) {
+        for (Object label : arguments) {
+          if (label instanceof Type type) {
+            // The selector of a pattern switch is below the index of the first label to test.
+            super.visitInsn(Opcodes.DUP2);
+            super.visitInsn(Opcodes.POP);
+            guardTypeTest(type);
+          }
+        }
+      }
+      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, arguments);
+    }
+
+    /** Pops the tested value. */
+    private void guardTypeTest(Type type) {
+      super.visitLdcInsn(type);
+      callGuard(ValueGuards.class, "checkTypeTest", "(Ljava/lang/Object;Ljava/lang/Class;)V");
     }
 
     @Override

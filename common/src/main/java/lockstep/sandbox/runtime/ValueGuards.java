@@ -6,23 +6,47 @@ import lockstep.sandbox.guard.Guard;
 import lockstep.value.GenericRecord;
 import lockstep.value.MissingClassError;
 import lockstep.value.PartialValue;
+import lockstep.value.SubstituteTypes;
 import org.jspecify.annotations.Nullable;
 
-/** The checks that {@link ValueGuardInserter} adds to shipped code. */
+/** The checks that {@link ValueGuardInserter} and {@code Instrumenter} add to shipped code. */
 public final class ValueGuards {
   private ValueGuards() {}
 
   /**
-   * Precedes a cast or an instance test, which would not recognize a record that its class cannot
-   * hold.
+   * Precedes a cast or an instance test, which would not recognize a record or an enum constant
+   * that its class cannot hold.
    */
-  public static void checkRecordVersion(@Nullable Object value, String className) {
-    if (value instanceof GenericRecord && value.getClass().getName().equals(className)) {
-      throw Guard.refuse(
-          "Using a stored "
-              + className
-              + " is refused because the caller's version of that class cannot hold its fields. Use the version that stored it.");
+  public static void checkTypeTest(@Nullable Object value, Class<?> type) {
+    if (value != null
+        && SubstituteTypes.isSubstitute(value)
+        && SubstituteTypes.isTypeTestWrong(value, type)) {
+      throw createTypeTestRefusal(type);
     }
+  }
+
+  private static Error createTypeTestRefusal(Class<?> type) {
+    return Guard.refuse(
+        "Using a stored value as "
+            + type.getName()
+            + " is refused because the caller lacks its class, or has a version that cannot hold it. Use the version that stored it.");
+  }
+
+  /** Replaces {@link Class#isInstance}. */
+  public static boolean isInstance(Class<?> type, @Nullable Object value) {
+    checkTypeTest(value, type);
+    return type.isInstance(value);
+  }
+
+  /** Replaces {@link Class#cast}. */
+  public static @Nullable Object cast(Class<?> type, @Nullable Object value) {
+    checkTypeTest(value, type);
+    return type.cast(value);
+  }
+
+  /** Replaces {@link Object#getClass}, so that dispatch on a class finds the caller's class. */
+  public static Class<?> getClass(Object value) {
+    return SubstituteTypes.getDeclaredClass(value);
   }
 
   /** Returns {@code result}, unless {@code value} is a placeholder whose original gives another. */

@@ -9,7 +9,6 @@ import clojure.lang.Tuple;
 import clojure.lang.Util;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -336,7 +335,7 @@ final class Transaction {
   private boolean isExpectedValue(@Nullable Object actual, @Nullable Object expected) {
     try {
       return Util.equiv(actual, expected)
-          || Arrays.equals(runtime.encodeValue(actual), runtime.encodeValue(expected));
+          || runtime.getValueCodec().isDecodedCopy(actual, expected);
     } catch (UnencodableValueException e) {
       return false;
     }

@@ -23,6 +23,7 @@ import lockstep.sandbox.guard.Guard;
 import lockstep.sandbox.guard.SandboxError;
 import lockstep.value.Handle;
 import lockstep.value.HandleResolver;
+import lockstep.value.IncompatibleRecordException;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +74,20 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
 
   @Override
   public @Nullable Object readValue(ReferenceHandle<?> target) {
-    return getTransaction().readValue(target);
+    try {
+      return getTransaction().readValue(target);
+    } catch (RuntimeException e) {
+      throw abortIfRefusal(e);
+    }
   }
 
   @Override
   public @Nullable IPersistentMap readMetadata(ReferenceHandle<?> target) {
-    return getTransaction().readMetadata(target);
+    try {
+      return getTransaction().readMetadata(target);
+    } catch (RuntimeException e) {
+      throw abortIfRefusal(e);
+    }
   }
 
   @Override
@@ -103,7 +112,8 @@ final class TransactionStore implements Store, HandleResolver, Transactions.Runn
         || (exception instanceof LockstepException own
             && own.getType() == ErrorType.LIMIT_EXCEEDED)) {
       throw Guard.exceedLimit(exception.getMessage() + ".");
-    } else if (exception instanceof UnencodableValueException) {
+    } else if (exception instanceof UnencodableValueException
+        || exception instanceof IncompatibleRecordException) {
       throw Guard.refuse(exception.getMessage() + ".");
     }
     return exception;
