@@ -77,7 +77,7 @@ final class TransactionRequest implements ResultHandler {
       Object function,
       Prediction prediction,
       boolean isBlocking) {
-    @Nullable Object[] arguments = {function, CallSeeds.createSeed()};
+    @Nullable Object[] arguments = {function, CallSeeds.createSeed(), true};
     Body body =
         new Body(isBlocking, Calls.captureBindingFrame(isBlocking), HandlerContext.findCurrent());
     CapturedCall captured = Calls.encode(Procedure.DOSYNC, null, arguments, isBlocking);

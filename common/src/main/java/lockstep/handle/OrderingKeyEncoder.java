@@ -30,20 +30,27 @@ final class OrderingKeyEncoder {
   static final int END_TAG = 4;
   static final int HANDLE_TAG = 5;
 
+  /** Is encoded as {@code key}, whose records may have nil fields. */
+  record UncheckedKey(Object key) {}
+
   private final Function<@Nullable Object, byte[]> scalarEncoder;
   private int byteCount;
+  private boolean allowsNilFields;
 
   OrderingKeyEncoder(Function<@Nullable Object, byte[]> scalarEncoder) {
     this.scalarEncoder = scalarEncoder;
   }
 
   byte[] encodeKey(@Nullable Object key) {
-    if (key instanceof List<?> list) {
+    if (key instanceof UncheckedKey unchecked) {
+      allowsNilFields = true;
+      return encodeKey(unchecked.key());
+    } else if (key instanceof List<?> list) {
       return encodeElements(LIST_TAG, list);
     } else if (key instanceof Set<?> set) {
       return encodeElements(SET_TAG, set);
     } else if (key instanceof Map<?, ?> map) {
-      if (key instanceof IRecord) {
+      if (key instanceof IRecord && !allowsNilFields) {
         requireNoNilField(map);
       }
       return encodeElements(MAP_TAG, map.entrySet());

@@ -50,8 +50,9 @@ public enum Procedure {
   /** Arguments: the time to live in milliseconds, or nil for no limit. Returns nil. */
   SET_TTL,
   /**
-   * Has no target. Arguments: a function of no arguments, and the seed of its random numbers.
-   * Returns the function's result.
+   * Has no target. Arguments: a function of no arguments, the seed of its random numbers, and true,
+   * which release 0.4 omits (see {@link PutOptions#allowNilFieldsInKey}). Returns the function's
+   * result.
    */
   DOSYNC,
 

@@ -67,6 +67,13 @@ public record PutOptions(Duration delay, @Nullable Object key, byte @Nullable []
     return new PutOptions(delay, newKey, failure);
   }
 
+  /** For a transaction of release 0.4, whose keys may hold records with nil fields. */
+  public PutOptions allowNilFieldsInKey() {
+    return key == null || key instanceof Handle
+        ? this
+        : withKey(new OrderingKeyEncoder.UncheckedKey(key));
+  }
+
   /** Returns the encoded {@code value} with these options. {@code encoder} is the value codec. */
   @SuppressWarnings("NullAway") // It misses @Nullable on the array parameters of compiled classes.
   public byte[] wrapValue(byte[] value, Function<@Nullable Object, byte[]> encoder) {

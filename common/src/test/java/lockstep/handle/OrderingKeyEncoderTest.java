@@ -11,12 +11,23 @@ import lockstep.value.ValueCodec;
 import org.junit.jupiter.api.Test;
 
 class OrderingKeyEncoderTest {
+  private static final ValueCodec CODEC = TestServer.ENCODER.createValueCodec(TestHandles.INSTANCE);
+
+  private static Object createKey(String source) {
+    return Clojure.var("clojure.core", "load-string")
+        .invoke("(ns ordering-keys) (defrecord DriverKey [id region]) " + source);
+  }
+
   private static byte[] encodeKey(String source) {
-    ValueCodec codec = TestServer.ENCODER.createValueCodec(TestHandles.INSTANCE);
-    Object key =
-        Clojure.var("clojure.core", "load-string")
-            .invoke("(ns ordering-keys) (defrecord DriverKey [id region]) " + source);
-    return new OrderingKeyEncoder(codec::encode).encodeKey(key);
+    return new OrderingKeyEncoder(CODEC::encode).encodeKey(createKey(source));
+  }
+
+  @Test
+  void keyOfAReleasedClientKeepsItsNilField() {
+    PutOptions released =
+        PutOptions.DEFAULTS.withKey(createKey("(->DriverKey 7 nil)")).allowNilFieldsInKey();
+    assertThat(new OrderingKeyEncoder(CODEC::encode).encodeKey(released.key()))
+        .isEqualTo(encodeKey("{:id 7 :region nil}"));
   }
 
   @Test
@@ -35,8 +46,7 @@ class OrderingKeyEncoderTest {
   @Test
   @SuppressWarnings({"removal", "deprecation", "BoxedPrimitiveConstructor"})
   void equalBooleansHaveEqualEncodings() {
-    ValueCodec codec = TestServer.ENCODER.createValueCodec(TestHandles.INSTANCE);
-    assertThat(new OrderingKeyEncoder(codec::encode).encodeKey(List.of(new Boolean(true))))
-        .isEqualTo(new OrderingKeyEncoder(codec::encode).encodeKey(List.of(true)));
+    assertThat(new OrderingKeyEncoder(CODEC::encode).encodeKey(List.of(new Boolean(true))))
+        .isEqualTo(new OrderingKeyEncoder(CODEC::encode).encodeKey(List.of(true)));
   }
 }

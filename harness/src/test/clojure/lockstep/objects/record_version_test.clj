@@ -1,6 +1,7 @@
 (ns lockstep.objects.record-version-test
   "A stored record is the same value on a server as in the caller, whichever version of its class wrote it."
   (:require [clojure.test :refer [are deftest is testing use-fixtures]]
+            [lockstep.async :as lsa]
             [lockstep.core :as ls]
             [lockstep.objects.fixture :as fixture :refer [catch-error-type catch-exception create-atom]]))
 
@@ -173,3 +174,10 @@
     (define-parcel '[label note])
     (is (not (compare-and-set! parcel (assoc @parcel :note "fragile") :replaced)))
     (is (compare-and-set! parcel @parcel :replaced))))
+
+(deftest a-record-with-a-nil-field-is-no-ordering-key
+  (let [tasks (lsa/chan fixture/client (fixture/generate-name) 10)
+        parcel ((define-parcel '[id note]) {:id 1})]
+    (is (thrown-with-msg? IllegalArgumentException #":note is nil" (lsa/put! tasks :task {:key parcel})))
+    (is (thrown-with-msg? IllegalArgumentException #":note is nil" (ls/dosync (lsa/put! tasks :task {:key parcel}))))
+    (is (ls/dosync (lsa/put! tasks :task {:key (into {} parcel)})))))

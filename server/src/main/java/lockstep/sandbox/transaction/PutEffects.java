@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class PutEffects {
   final List<Evaluation.Put> puts = new ArrayList<>();
   final List<ObjectName> unreservedChannels = new ArrayList<>();
+
+  /** See {@link PutOptions#allowNilFieldsInKey}. */
+  boolean allowsNilFieldsInKeys;
+
   private final TransactionInput input;
   private final CallRuntime runtime;
 
@@ -40,10 +44,11 @@ final class PutEffects {
   }
 
   /** Returns true, or throws, so that no transaction commits without its put unnoticed. */
-  boolean put(ChannelHandle channel, @Nullable Object value, PutOptions options) {
+  boolean put(ChannelHandle channel, @Nullable Object value, PutOptions givenOptions) {
     if (value == null) {
       throw new IllegalArgumentException("Can't put nil on channel");
     }
+    PutOptions options = allowsNilFieldsInKeys ? givenOptions.allowNilFieldsInKey() : givenOptions;
     boolean isOpen =
         putEncodedValue(
             channel,

@@ -124,6 +124,7 @@ final class Transaction {
   private @Nullable Object runDosync(@Nullable Object[] arguments) throws Exception {
     RunEnvironment.getCurrent().setClientSeed((UUID) arguments[1]);
     Objects.requireNonNull(putEffects).setSeed((UUID) arguments[1]);
+    putEffects.allowsNilFieldsInKeys = arguments.length < 3;
     Object result;
     isInDosync = true;
     try {
