@@ -78,11 +78,16 @@ public final class MemoryBudget {
     WATCH_EVENTS(3),
     /**
      * What the open snapshots of clients keep of the shards that the server leads. They may also
-     * use a quarter of the free {@link #STATE}, and each follower holds as much again. At the
-     * limit, new ones are refused, and the largest of the principal that holds the most are
-     * dropped.
+     * use a quarter of the free {@link #STATE}. At the limit, new ones are refused, and the largest
+     * of the principal that holds the most are dropped.
      */
     SNAPSHOTS(1),
+    /**
+     * The same for the shards that the server follows. They may use only half of the free {@link
+     * #STATE}. At the limit, a follower drops its copy of the largest, which is then lost if that
+     * follower comes to lead.
+     */
+    FOLLOWER_SNAPSHOTS(0),
     /**
      * Loaded bundles with their decoded constants. The least recently used is unloaded, and is
      * loaded again on demand. A call is refused if it and its validators need over twice the pool,
@@ -154,6 +159,15 @@ public final class MemoryBudget {
   /** Returns how much more state fits below the ceiling. */
   public long getLoadableBytes() {
     return stateCeilingBytes - getPool(Use.STATE).getUsedBytes();
+  }
+
+  /**
+   * Returns the limit of the pool of {@code use}, a kind of snapshots, with its share of the free
+   * state.
+   */
+  public long computeSnapshotLimitBytes(Use use) {
+    long freeBytes = Math.max(0, getPool(Use.STATE).getFreeBytes());
+    return getPool(use).getLimitBytes() + freeBytes / (use == Use.SNAPSHOTS ? 4 : 2);
   }
 
   /** Returns an empty account in the pool of {@code use}. */

@@ -349,7 +349,7 @@ public sealed interface LinkMessage {
   enum AbortReason {
     /** The call failed, or a shard, a key or a channel is not available now. */
     BLOCKED,
-    /** A key is busy, and has another coordinator. */
+    /** The call needs another coordinator: that of a busy key, or the origin for a large result. */
     REROUTED,
     /** Unused names fill the footprint. The cause's {@code discovered} is its replacement. */
     TOO_MANY_NAMES,

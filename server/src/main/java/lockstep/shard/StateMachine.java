@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import lockstep.memory.MemoryAccount;
 import lockstep.storage.LostRange;
 import lockstep.storage.SegmentManifest;
 import lockstep.storage.TopicBlock;
@@ -29,6 +30,12 @@ public interface StateMachine {
   void preloadBundles();
 
   ShardStatistics getStatistics();
+
+  /**
+   * Counts the cuts of this follower in {@code account}, and frees their proportion of what its
+   * pool has beyond {@code limitBytes}. It changes nothing that a snapshot stores.
+   */
+  void limitCuts(MemoryAccount account, long limitBytes);
 
   /**
    * Prepares this state, which has no leader, to continue in {@code epoch} of a forced recovery.

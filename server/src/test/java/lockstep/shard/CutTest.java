@@ -486,4 +486,22 @@ class CutTest {
     fixture.releaseMessages();
     assertThat(scanCut(awaitCut(caller))).containsExactly("0:ab");
   }
+
+  @Test
+  void followerDropsItsLargestCutAtItsLimit() {
+    homeClient.append("x".repeat(100_000), key);
+    long largeCut = takeCut();
+    homeClient.transact(List.of(key), run -> run.write(key, "b"));
+    long smallCut = takeCut();
+    TestShard home = fixture.shards.get(HOME);
+    MemoryAccount account = home.memory.openAccount(MemoryBudget.Use.FOLLOWER_SNAPSHOTS);
+    home.follower.limitCuts(account, 200_000);
+    assertThat(account.getBytes()).isGreaterThan(100_000);
+    home.follower.limitCuts(account, 50_000);
+    assertThat(account.getBytes()).isBetween(1L, 50_000L);
+
+    fixture.failOver(HOME);
+    assertThat(scanCut(smallCut)).containsExactly("1:b");
+    assertThat(scanCut(largeCut)).containsOnly(LOST);
+  }
 }

@@ -359,4 +359,41 @@ class LeaderMemoryTest {
     assertThat(fixture.readValue(key)).isEqualTo("x".repeat(40));
     assertThat(memory.getPool(Use.GRANTED_VALUES).getUsedBytes()).isZero();
   }
+
+  @Test
+  void resultsOfForwardedCallsAreBoundedByThePoolOfTheirOrigin() {
+    ObjectName remoteKey = fixture.createName("remote", 1);
+    TestClient client = fixture.connect(0);
+    List<Long> sequences =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index ->
+                    client.transact(List.of(remoteKey), run -> run.read(remoteKey) + LARGE_VALUE))
+            .toList();
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(getStateBytes()).isBetween(POOL_BYTES, 2 * POOL_BYTES + (9 << 20));
+    assertThat(client.results).containsOnlyKeys(sequences);
+  }
+
+  @Test
+  void forwardedCallsWithLargeResultsEachCommitOnceIfTheirOriginHasRoom() {
+    TestClient client = fixture.connect(1);
+    fixture.shards.get(0).memory = new MemoryBudget(8L << 30, 3L << 30);
+    fixture.failOver(0);
+    int callCount = 60;
+    List<Long> sequences =
+        IntStream.range(0, callCount)
+            .mapToObj(
+                index -> client.transact(List.of(key), run -> run.append(key, "a") + LARGE_VALUE))
+            .toList();
+    for (int count = 0; count < callCount; count++) {
+      fixture.settle();
+      client.results.keySet().forEach(sequence -> client.release(sequence, sequence + 1));
+    }
+
+    assertThat(sequences).map(client.results::get).allMatch(Result.Returned.class::isInstance);
+    assertThat(fixture.readValue(key)).hasSize(callCount);
+    assertThat(fixture.evaluator.runCount).isLessThanOrEqualTo(4 * callCount);
+  }
 }

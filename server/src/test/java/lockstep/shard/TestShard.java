@@ -34,7 +34,7 @@ final class TestShard implements LeaderContext {
 
   private final List<ScheduledTask> scheduledTasks = new ArrayList<>();
   private StateMachine leaderState;
-  private StateMachine follower;
+  StateMachine follower;
   ShardLeader leader;
   long lastIndex;
   long logBytes;

@@ -1,6 +1,7 @@
 package lockstep.simulation.cluster;
 
 import java.util.List;
+import lockstep.memory.MemoryAccount;
 import lockstep.shard.CopySummary;
 import lockstep.shard.LeaderContext;
 import lockstep.shard.ShardLeader;
@@ -40,6 +41,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
   @Override
   public ShardStatistics getStatistics() {
     return delegate.getStatistics();
+  }
+
+  @Override
+  public void limitCuts(MemoryAccount account, long limitBytes) {
+    delegate.limitCuts(account, limitBytes);
   }
 
   @Override

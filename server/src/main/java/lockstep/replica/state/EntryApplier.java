@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import lockstep.memory.MemoryAccount;
 import lockstep.raft.LogEntry;
 import lockstep.shard.ShardStatistics;
 import lockstep.shard.StateMachine;
@@ -23,7 +24,7 @@ public final class EntryApplier {
   /** Queued size above which the loop applies batches too. */
   private static final long MAX_QUEUED_BYTES = 256 * 1024;
 
-  private record Batch(long firstIndex, List<LogEntry> entries, long bytes, boolean isMeasured) {}
+  private record Batch(long firstIndex, List<LogEntry> entries, long bytes, Runnable onApplied) {}
 
   private final StateMachine machine;
   private final Executor backgroundExecutor;
@@ -51,12 +52,21 @@ public final class EntryApplier {
     while (queuedBytes.get() > MAX_QUEUED_BYTES) {
       applyNextBatch();
     }
-    addBatch(new Batch(firstIndex, entries, bytes, /* isMeasured= */ false));
+    addBatch(new Batch(firstIndex, entries, bytes, () -> {}));
   }
 
   /** Updates {@link #getStatistics}: at once if no entry is queued, and otherwise after them. */
   void requestStatistics() {
-    addBatch(new Batch(0, List.of(), 0, /* isMeasured= */ true));
+    runAfterEntries(() -> statistics = machine.getStatistics());
+  }
+
+  /** Runs {@link StateMachine#limitCuts}, at the same time as {@link #requestStatistics} would. */
+  void limitCuts(MemoryAccount account, long limitBytes) {
+    runAfterEntries(() -> machine.limitCuts(account, limitBytes));
+  }
+
+  private void runAfterEntries(Runnable task) {
+    addBatch(new Batch(0, List.of(), 0, task));
   }
 
   /** Returns the latest measurement, and does not wait for a requested one. */
@@ -116,9 +126,7 @@ public final class EntryApplier {
       applyEntry(machine, batch.firstIndex() + offset, batch.entries().get(offset));
     }
     isBatchIncomplete = false;
-    if (batch.isMeasured()) {
-      statistics = machine.getStatistics();
-    }
+    batch.onApplied().run();
     queuedBytes.addAndGet(-batch.bytes());
     batches.remove();
   }

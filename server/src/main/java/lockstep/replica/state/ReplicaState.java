@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import lockstep.invariant.Invariants;
+import lockstep.memory.MemoryAccount;
 import lockstep.memory.MemoryBudget;
+import lockstep.memory.MemoryBudget.Use;
 import lockstep.raft.LogEntry;
 import lockstep.raft.Member;
 import lockstep.raft.RaftLog;
@@ -39,6 +41,10 @@ public final class ReplicaState {
 
   private @Nullable EntryApplier applier;
   private @Nullable StateLoad runningLoad;
+
+  /** Each state has its own, because a discarded one may still be applying entries. */
+  private MemoryAccount cutMemory;
+
   private long appliedIndex;
   private volatile boolean mayLead = true;
   private long generation;
@@ -53,6 +59,7 @@ public final class ReplicaState {
     this.context = context;
     this.onLoaded = onLoaded;
     segments = new ReplicaSegments(shard, context);
+    cutMemory = context.getServices().memory().openAccount(Use.FOLLOWER_SNAPSHOTS);
   }
 
   public boolean isLoaded() {
@@ -92,6 +99,8 @@ public final class ReplicaState {
         index,
         appliedIndex);
     appliedIndex = index;
+    // A leader counts its own cuts.
+    cutMemory.setBytes(0);
   }
 
   /**
@@ -111,6 +120,9 @@ public final class ReplicaState {
       bytes += entry.getSizeBytes();
     }
     applier.addEntries(firstIndex, entries, bytes);
+    applier.limitCuts(
+        cutMemory,
+        context.getServices().memory().computeSnapshotLimitBytes(Use.FOLLOWER_SNAPSHOTS));
     return bytes;
   }
 
@@ -150,6 +162,8 @@ public final class ReplicaState {
   public void discard() {
     segments.dropUncommittedBlocks();
     applier = null;
+    cutMemory.close();
+    cutMemory = context.getServices().memory().openAccount(Use.FOLLOWER_SNAPSHOTS);
     runningLoad = null;
     generation++;
     requiredHeapBytes = 0;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,13 +66,29 @@ public final class CutTable {
     return cuts.containsKey(cutId);
   }
 
-  /** Returns null if the cut has ended, or if this replica has loaded a later checkpoint. */
+  /**
+   * Returns null if the cut has ended, or if this replica has loaded a later checkpoint or has run
+   * {@link #dropContents}.
+   */
   public @Nullable CutContent findContent(long cutId) {
     return contents.get(cutId);
   }
 
   public long estimateHeapBytes() {
-    return contents.values().stream().mapToLong(CutContent::estimateHeapBytes).sum();
+    return contents.isEmpty()
+        ? 0
+        : contents.values().stream().mapToLong(CutContent::estimateHeapBytes).sum();
+  }
+
+  /** Frees the largest contents until they take at most {@code maxBytes}. Their cuts stay. */
+  public void dropContents(long maxBytes) {
+    while (estimateHeapBytes() > maxBytes) {
+      dropContent(
+          Collections.max(
+                  contents.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().estimateHeapBytes()))
+              .getKey());
+    }
   }
 
   public void applyCommand(CutCommand command) {
@@ -108,6 +125,10 @@ public final class CutTable {
 
   private void dropCut(long cutId) {
     cuts.remove(cutId);
+    dropContent(cutId);
+  }
+
+  private void dropContent(long cutId) {
     incompleteContents.remove(cutId);
     CutContent content = contents.remove(cutId);
     if (content != null) {

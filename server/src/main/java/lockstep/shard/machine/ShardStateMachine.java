@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.stream.Stream;
 import lockstep.evaluation.Evaluator;
+import lockstep.memory.MemoryAccount;
 import lockstep.protocol.BundleId;
 import lockstep.shard.CopySummary;
 import lockstep.shard.LeaderContext;
@@ -153,6 +154,16 @@ final class ShardStateMachine implements StateMachine {
   public ShardStatistics getStatistics() {
     ShardStatistics statistics = computeStatistics(state);
     return legacy == null ? statistics : legacy.addStatistics(statistics);
+  }
+
+  @Override
+  public void limitCuts(MemoryAccount account, long limitBytes) {
+    account.setBytes(state.cuts.estimateHeapBytes());
+    long usedBytes = account.getPool().getUsedBytes();
+    if (usedBytes > limitBytes) {
+      state.cuts.dropContents((long) ((double) account.getBytes() * limitBytes / usedBytes));
+      account.setBytes(state.cuts.estimateHeapBytes());
+    }
   }
 
   static ShardStatistics computeStatistics(ShardState state) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import lockstep.memory.MemoryAccount;
+import lockstep.memory.MemoryBudget;
+import lockstep.memory.MemoryPool;
 import lockstep.raft.LogEntry;
 import lockstep.raft.LogPrefix;
 import lockstep.raft.Membership;
@@ -21,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaStateTest {
+  private static final long CUT_BYTES = 1 << 20;
   private static final LogEntry ENTRY = new LogEntry(1, null, new byte[1 << 20]);
 
   private final List<Runnable> serialSteps = new ArrayList<>();
@@ -35,6 +39,8 @@ class ReplicaStateTest {
             stateBytes[0] = arguments[0].equals(1L) ? peakBytes : 0;
           } else if (method.getName().equals("takeSealedBlocks")) {
             return List.of();
+          } else if (method.getName().equals("limitCuts")) {
+            ((MemoryAccount) arguments[0]).setBytes(CUT_BYTES);
           }
           return new ShardStatistics(
               0, stateBytes[0], 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, TopicUsage.NONE);
@@ -72,5 +78,26 @@ class ReplicaStateTest {
     assertThat(state.isLoaded()).isTrue();
     assertThat(state.getAppliedIndex()).isEqualTo(2);
     assertThat(state.takeLoadPeakHeapBytes()).isEqualTo(peakBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void cutsOfAFollowerCountUntilItLeadsOrIsDiscarded(boolean leads) {
+    RaftLog log = new RaftLog(new LogPrefix(0, 0, new Membership(List.of(), 0)));
+    ReplicaContext context = createContext(0);
+    MemoryPool pool = context.getServices().memory().getPool(MemoryBudget.Use.FOLLOWER_SNAPSHOTS);
+    ReplicaState state = new ReplicaState(0, log, context, () -> {});
+    state.reload(0);
+    serialSteps.forEach(Runnable::run);
+    log.append(ENTRY, 0);
+    state.applyThrough(1, Long.MAX_VALUE);
+    assertThat(pool.getUsedBytes()).isEqualTo(CUT_BYTES);
+
+    if (leads) {
+      state.markApplied(2);
+    } else {
+      state.discard();
+    }
+    assertThat(pool.getUsedBytes()).isZero();
   }
 }

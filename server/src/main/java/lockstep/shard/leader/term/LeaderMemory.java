@@ -47,6 +47,7 @@ public final class LeaderMemory {
   private final MemoryAccount absentResults;
   private final MemoryAccount watchHistory;
   private final MemoryPool statePool;
+  private final MemoryBudget budget;
 
   private final int shard;
   private final SessionTable sessionTable;
@@ -62,6 +63,7 @@ public final class LeaderMemory {
       SessionTable sessionTable,
       WatchTable watchTable,
       ObjectTable objectTable) {
+    this.budget = budget;
     this.shard = shard;
     this.sessionTable = sessionTable;
     this.watchTable = watchTable;
@@ -106,12 +108,9 @@ public final class LeaderMemory {
     return statePool.getFreeBytes() < statePool.getLimitBytes() / 4;
   }
 
-  /**
-   * Returns how much more the cuts of this server's leaders may hold. They also get a part of the
-   * memory that the state does not use; the cuts of its followers take about the rest.
-   */
+  /** Returns how much more the cuts of this server's leaders may hold. */
   public long getFreeCutBytes() {
-    return cuts.getPool().getFreeBytes() + Math.max(0, statePool.getFreeBytes()) / 4;
+    return budget.computeSnapshotLimitBytes(Use.SNAPSHOTS) - cuts.getPool().getUsedBytes();
   }
 
   /** Returns whether the writes that watches resume from have more than their share. */
@@ -203,6 +202,11 @@ public final class LeaderMemory {
    */
   public boolean isOvercommitted() {
     return results.getPool().getUsedBytes() >= 2 * results.getPool().getLimitBytes();
+  }
+
+  /** Returns whether {@link #findResultRefusal} would refuse no size. */
+  public boolean canRetainAnyResult() {
+    return !isOvercommitted() && !isFullOfAbsentResults();
   }
 
   /** Returns why a result of {@code resultBytes} cannot be retained now, or null. */

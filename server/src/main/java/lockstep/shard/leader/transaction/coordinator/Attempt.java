@@ -97,6 +97,10 @@ final class Attempt extends Ticket {
   boolean hasWaited;
 
   boolean hasEnded;
+
+  /** What {@link ForwardedResults} had counted for the origin when this attempt began. */
+  long precedingResultBytes;
+
   long proposalNanos;
 
   Attempt(

@@ -47,6 +47,7 @@ public final class CoordinatorLeader {
   private final Sequencer sequencer;
   private final CallRunner runner;
   private final ScanPacer scanPacer;
+  private final ForwardedResults forwardedResults = new ForwardedResults();
 
   /** How many calls of each piece of code in a row were slow. */
   private final Map<@Nullable BundleId, Integer> slowCallCounts = new HashMap<>();
@@ -116,6 +117,9 @@ public final class CoordinatorLeader {
     Attempt attempt = new Attempt(term.shard, term.takeAttemptId(), job, localRequest, this);
     attempt.bundle = bundles.findContent(job.call());
     attempt.basis = basis;
+    if (localRequest == null) {
+      attempt.precedingResultBytes = forwardedResults.getSentBytes(job.request().origin());
+    }
     sequencer.addAttempt(attempt);
     sequencer.extendAttempt(attempt, footprint, Sequencer.RankChoice.NEW);
     selector.countAttempt(attempt.localPart, basis, term.shard);
@@ -327,6 +331,13 @@ public final class CoordinatorLeader {
     }
     if (runner.tryRecallKeys(completed, view)) {
       abortAttempt(attempt, AbortReason.MOVED, null, null);
+      return;
+    } else if (attempt.localRequest == null
+        && !forwardedResults.tryAddResult(
+            attempt.job.request().origin(),
+            attempt.precedingResultBytes,
+            completed.result().length)) {
+      abortAttempt(attempt, AbortReason.REROUTED, null, null);
       return;
     }
     reportUsedNames(attempt, view);

@@ -285,7 +285,11 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
       installBundle(transaction);
     }
     // An ordered call is not forwarded, so that its attempt cannot outlive this term.
-    boolean mustStayHere = transaction.operation.isOrdered();
+    // And only a run on this shard can refuse a result for which it has no room.
+    boolean mustStayHere =
+        transaction.operation.isOrdered()
+            || transaction.hasLargeResult
+            || !term.memory.canRetainAnyResult();
     KeyMatch match =
         mustStayHere || transaction.parkCount > MAX_PARKINGS_WITH_MATCH
             ? KeyMatch.NONE
@@ -323,7 +327,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
     if (transaction == null) {
       return false;
     } else if (transaction.state instanceof Forwarded forwarded
-        && forwarded.coordinator() == source) {
+        && forwarded.coordinator() == source
+        && term.memory.canRetainAnyResult()) {
       waitQueue.changeState(transaction, new Bound(source, attemptId));
     }
     return transaction.state instanceof Bound bound && bound.isAttempt(source, attemptId);
@@ -410,6 +415,8 @@ public final class OriginLeader implements ProbeResponder.LocalOrigin, Retransmi
         && !transaction.dropUnneededNames()) {
       term.rejectRequest(transaction.request, Failures.createReadLimitFailure());
     } else {
+      transaction.hasLargeResult |=
+          transaction.isRetry && cause.reason() == LinkMessage.AbortReason.REROUTED;
       transaction.isRetry = true;
       dispatchTransaction(transaction);
     }

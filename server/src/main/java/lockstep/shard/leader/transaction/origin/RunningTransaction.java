@@ -70,6 +70,9 @@ final class RunningTransaction extends RunningRequest implements LocalRequest {
   /** Whether a coordinator must no longer reroute the transaction for a busy key. */
   boolean isRetry;
 
+  /** Whether a coordinator has returned a retry, which it does only for a large result. */
+  boolean hasLargeResult;
+
   /** How often the transaction has been given to a coordinator. */
   int forwardCount;
 
