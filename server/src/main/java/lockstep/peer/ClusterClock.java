@@ -63,7 +63,8 @@ public final class ClusterClock {
 
   /**
    * The wall clock is the median unless it is below {@code lower} or above {@code upper}. Then
-   * {@code substitute} has the time.
+   * {@code substitute} has the time. Above {@code upper}, that sample is the median, and the time
+   * is at least its lower bound: its own estimate is late by the delay of its message.
    */
   private record Bounds(
       @Nullable Sample lower,
@@ -82,10 +83,14 @@ public final class ClusterClock {
   /** Returns the time for new values, given this node's wall clock and monotonic clock. */
   public long getTimeMillis(long wallMillis, long nowNanos) {
     Bounds current = bounds;
-    boolean isContradicted =
-        (current.lower != null && wallMillis < current.lower.getLowerBound(wallMillis, nowNanos))
-            || (current.upper != null && wallMillis > current.upper.getUpperBound(nowNanos));
-    return isContradicted ? requireNonNull(current.substitute).estimateTime(nowNanos) : wallMillis;
+    if (current.lower != null && wallMillis < current.lower.getLowerBound(wallMillis, nowNanos)) {
+      return requireNonNull(current.substitute).estimateTime(nowNanos);
+    } else if (current.upper != null && wallMillis > current.upper.getUpperBound(nowNanos)) {
+      return Math.max(
+          requireNonNull(current.substitute).estimateTime(nowNanos),
+          current.upper.getLowerBound(wallMillis, nowNanos));
+    }
+    return wallMillis;
   }
 
   /** Returns a time that most clocks have reached, by which retention ends. */

@@ -76,6 +76,12 @@ class ClusterClockTest {
   }
 
   @Test
+  void clockThatIsSlightlyAheadTakesTheMedianAndNotAWrongClock() {
+    assertThat(runTick(false, 3000, -DAY_MILLIS, 0)).isZero();
+    assertThat(runTick(false, -3000, DAY_MILLIS, 0)).isZero();
+  }
+
+  @Test
   void delayedSampleDoesNotDecideTheTime() {
     long wallMillis = trueMillis + DAY_MILLIS;
     clock.update(
