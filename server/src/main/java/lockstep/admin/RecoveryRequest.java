@@ -85,10 +85,15 @@ public sealed interface RecoveryRequest {
    * budget for topics. It needs version 5.
    *
    * @param hasEvictableValues whether every subscription has acknowledged some segment
+   * @param isOriginalAtBudget whether the cluster of the backup was evicting such segments itself
    */
   @Tag(151)
   record CheckDisk(
-      long snapshotBytes, long maxSnapshotBytes, long topicBytes, boolean hasEvictableValues)
+      long snapshotBytes,
+      long maxSnapshotBytes,
+      long topicBytes,
+      boolean hasEvictableValues,
+      boolean isOriginalAtBudget)
       implements RecoveryRequest {}
 
   /**

@@ -20,6 +20,11 @@ public record TopicHealth(
     List<TopicSummary> ledTopics) {
   public static final TopicHealth NONE = new TopicHealth(0, 0, 0, List.of(), List.of());
 
+  /** Returns whether the segments take over 80% of the budget, of which eviction keeps 85%. */
+  public boolean isAtBudget() {
+    return retainedBytes > budgetBytes / 5 * 4;
+  }
+
   /** Returns whether the values that subscriptions still need take over half of the budget. */
   public boolean isBudgetAtRisk() {
     return unacknowledgedBytes > budgetBytes / 2;

@@ -34,12 +34,15 @@ import org.slf4j.LoggerFactory;
  *
  * @param fingerprint a hash of the manifest, which names the cluster and the time
  * @param version the highest format version of any shard
+ * @param isAtTopicBudget whether the cluster was evicting topic values, or about to. It is true for
+ *     a backup of an earlier release, which does not say
  */
 public record BackupFile(
     ZipFile archive,
     int shardCount,
     int fingerprint,
     int version,
+    boolean isAtTopicBudget,
     BackupResolver resolver,
     List<RestoredSize> sizesByShard)
     implements Closeable {
@@ -102,8 +105,10 @@ public record BackupFile(
         archive.getName(),
         manifest.getProperty("cluster-id"),
         manifest.getProperty("time"));
+    boolean isAtTopicBudget =
+        Boolean.parseBoolean(manifest.getProperty(BackupArchive.AT_TOPIC_BUDGET_KEY, "true"));
     return new BackupFile(
-        archive, shardCount, manifest.hashCode(), version, resolver, sizesByShard);
+        archive, shardCount, manifest.hashCode(), version, isAtTopicBudget, resolver, sizesByShard);
   }
 
   private static int parseShardCount(Properties manifest) throws IOException {

@@ -47,11 +47,11 @@ final class BackupWriter implements AutoCloseable {
             new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
   }
 
-  void writeManifest(ClusterDescriptor descriptor, Instant time) {
+  void writeManifest(ClusterDescriptor descriptor, Instant time, boolean isAtTopicBudget) {
     runWrite(
         () ->
             archive.writeManifest(
-                descriptor.clusterId(), descriptor.shardCount(), time.toString()));
+                descriptor.clusterId(), descriptor.shardCount(), time.toString(), isAtTopicBudget));
   }
 
   void startShard(int shard) {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import lockstep.admin.AdminReply;
+import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterAdmin;
@@ -114,7 +115,7 @@ public final class ClusterBackup {
               connections,
               connection -> requireNonNull(shardsByConnection.get(connection)),
               pauseMillis);
-      writer.writeManifest(status.descriptor(), time);
+      writer.writeManifest(status.descriptor(), time, isAtTopicBudget(status));
       Progress progress = new Progress("Copied", status.shards().size());
       CaptureKeeper keeper = new CaptureKeeper(admin.getClock(), status, connectionsByNode);
       for (ClusterStatus.Shard shard : status.shards()) {
@@ -130,6 +131,12 @@ public final class ClusterBackup {
     } finally {
       connectionsByNode.values().forEach(AdminConnection::close);
     }
+  }
+
+  private static boolean isAtTopicBudget(ClusterStatus status) {
+    return status.nodeStatuses().values().stream()
+        .map(NodeStatus::health)
+        .anyMatch(health -> health != null && health.topics().isAtBudget());
   }
 
   /** Returns how long it took to pause all shards. */

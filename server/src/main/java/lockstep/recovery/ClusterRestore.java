@@ -84,7 +84,9 @@ public final class ClusterRestore {
             .startStep(new RecoveryRequest.CheckCapacity(size.heapBytes()), STEP_TIMEOUT)
             .await();
         if (descriptor.version() >= FormatVersion.VERSION_5) {
-          connection.startStep(size.disk(), STEP_TIMEOUT).await();
+          connection
+              .startStep(size.createDiskCheck(backup.isAtTopicBudget()), STEP_TIMEOUT)
+              .await();
         }
       }
       // In the order of node ids, like a creation, which the first server therefore refuses.

@@ -6,9 +6,13 @@ import lockstep.shard.machine.ShardStateMachineFactory;
 import lockstep.shard.state.ShardState;
 
 /** What a set of restored replicas needs on its server. */
-public record RestoredSize(long heapBytes, RecoveryRequest.CheckDisk disk) {
-  static final RestoredSize ZERO =
-      new RestoredSize(0, new RecoveryRequest.CheckDisk(0, 0, 0, false));
+public record RestoredSize(
+    long heapBytes,
+    long snapshotBytes,
+    long maxSnapshotBytes,
+    long topicBytes,
+    boolean hasEvictableValues) {
+  static final RestoredSize ZERO = new RestoredSize(0, 0, 0, 0, false);
 
   static RestoredSize measureState(ShardState state) {
     ShardStatistics statistics = ShardStateMachineFactory.computeStatistics(state);
@@ -18,20 +22,23 @@ public record RestoredSize(long heapBytes, RecoveryRequest.CheckDisk disk) {
             .anyMatch(evictable -> evictable.fileBytes() > 0);
     return new RestoredSize(
         statistics.estimateHeapBytes(),
-        new RecoveryRequest.CheckDisk(
-            statistics.stateBytes(),
-            statistics.stateBytes(),
-            statistics.topics().fileBytes(),
-            hasEvictableValues));
+        statistics.stateBytes(),
+        statistics.stateBytes(),
+        statistics.topics().fileBytes(),
+        hasEvictableValues);
   }
 
   RestoredSize addSize(RestoredSize other) {
     return new RestoredSize(
         heapBytes + other.heapBytes,
-        new RecoveryRequest.CheckDisk(
-            disk.snapshotBytes() + other.disk.snapshotBytes(),
-            Math.max(disk.maxSnapshotBytes(), other.disk.maxSnapshotBytes()),
-            disk.topicBytes() + other.disk.topicBytes(),
-            disk.hasEvictableValues() || other.disk.hasEvictableValues()));
+        snapshotBytes + other.snapshotBytes,
+        Math.max(maxSnapshotBytes, other.maxSnapshotBytes),
+        topicBytes + other.topicBytes,
+        hasEvictableValues || other.hasEvictableValues);
+  }
+
+  RecoveryRequest.CheckDisk createDiskCheck(boolean isOriginalAtBudget) {
+    return new RecoveryRequest.CheckDisk(
+        snapshotBytes, maxSnapshotBytes, topicBytes, hasEvictableValues, isOriginalAtBudget);
   }
 }

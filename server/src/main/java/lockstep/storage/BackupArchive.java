@@ -12,6 +12,7 @@ public final class BackupArchive extends ZipOutputStream {
   public static final String MANIFEST_ENTRY = "backup.properties";
   public static final String VERSION_KEY = "format-version";
   public static final String SHARD_COUNT_KEY = "shard-count";
+  public static final String AT_TOPIC_BUDGET_KEY = "at-topic-budget";
 
   public BackupArchive(OutputStream output) {
     super(output);
@@ -24,6 +25,12 @@ public final class BackupArchive extends ZipOutputStream {
 
   /** {@code time} describes the instant whose state the archive holds. */
   public void writeManifest(long clusterId, int shardCount, String time) throws IOException {
+    writeManifest(clusterId, shardCount, time, /* isAtTopicBudget= */ false);
+  }
+
+  /** {@code isAtTopicBudget} says whether a server was evicting topic values, or about to. */
+  public void writeManifest(long clusterId, int shardCount, String time, boolean isAtTopicBudget)
+      throws IOException {
     String manifest =
         String.join(
             "\n",
@@ -31,6 +38,7 @@ public final class BackupArchive extends ZipOutputStream {
             SHARD_COUNT_KEY + "=" + shardCount,
             "cluster-id=" + Long.toHexString(clusterId),
             "time=" + time,
+            AT_TOPIC_BUDGET_KEY + "=" + isAtTopicBudget,
             "");
     putNextEntry(new ZipEntry(MANIFEST_ENTRY));
     write(manifest.getBytes(StandardCharsets.ISO_8859_1));

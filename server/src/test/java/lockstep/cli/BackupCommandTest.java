@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lockstep.admin.AdminReply.NodeStatus;
 import lockstep.admin.RecoveryRequest;
 import lockstep.admin.client.AdminConnection;
 import lockstep.admin.client.ClusterLayout;
@@ -145,18 +146,7 @@ class BackupCommandTest {
   })
   void restoreRefusesAServerThatIsTooSmallForTheTopics(
       String setting, String size, boolean hasSubscription, String message) throws IOException {
-    Path file = directory.resolve("topics.backup");
-    try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(1));
-        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
-      RemoteTopic<String> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
-      if (hasSubscription) {
-        var unused = topic.subscribe("stopped");
-      }
-      for (int index = 0; index < 40; index++) {
-        topic.put("x".repeat(100_000), PutOptions.DEFAULTS);
-      }
-      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
-    }
+    Path file = writeTopicBackup("1GiB", hasSubscription);
     try (TestCluster cluster =
         TestCluster.start(options -> options.setNodeCount(1).setProperty(setting, size))) {
       emptyServers(cluster);
@@ -165,6 +155,56 @@ class BackupCommandTest {
       runCommand("init", "--servers", cluster.getServerList(), "--restore", file, "--shards", 3)
           .assertFailure(1, message);
     }
+  }
+
+  /** The topic takes 83% of 4800 KiB, 91% of 4400 KiB, and 114% of 3500 KiB. */
+  @ParameterizedTest
+  @CsvSource({"4800KiB, 4400KiB, true", "4800KiB, 3500KiB, false", "1GiB, 4400KiB, false"})
+  void restoreAllowsAFullerBudgetOnlyIfTheOriginalWasAtItsOwn(
+      String originalBudget, String budget, boolean isAllowed) throws IOException {
+    Path file = writeTopicBackup(originalBudget, /* hasSubscription= */ false);
+    try (TestCluster cluster =
+        TestCluster.start(
+            options -> options.setNodeCount(1).setProperty("max-topic-size", budget))) {
+      emptyServers(cluster);
+      CommandOutcome outcome =
+          runCommand("init", "--servers", cluster.getServerList(), "--restore", file);
+      if (isAllowed) {
+        outcome.requireOutput();
+      } else {
+        outcome.assertFailure(1, "its disk budget");
+      }
+    }
+  }
+
+  /** Returns the backup of a topic whose segments take 4,000 KiB. */
+  private Path writeTopicBackup(String maxTopicSize, boolean hasSubscription) throws IOException {
+    Path file = directory.resolve("topics.backup");
+    try (TestCluster cluster =
+            TestCluster.start(
+                options -> options.setNodeCount(1).setProperty("max-topic-size", maxTopicSize));
+        LockstepClient client = LockstepClient.connect(cluster.getServerList())) {
+      RemoteTopic<String> topic = client.getChannels().openTopic("events", TopicOptions.DEFAULTS);
+      if (hasSubscription) {
+        var unused = topic.subscribe("stopped");
+      }
+      for (int index = 0; index < 40; index++) {
+        topic.put("x".repeat(100_000), PutOptions.DEFAULTS);
+      }
+      cluster
+          .getAdmin()
+          .awaitStatus(
+              "the size of all segments",
+              STEP_TIMEOUT,
+              status ->
+                  status.nodeStatuses().values().stream()
+                      .map(NodeStatus::health)
+                      .anyMatch(
+                          health ->
+                              health != null && health.topics().retainedBytes() == 4000 << 10));
+      runCommand("backup", "--servers", cluster.getServerList(), "--output", file).requireOutput();
+    }
+    return file;
   }
 
   @Test
@@ -176,6 +216,7 @@ class BackupCommandTest {
             backup.shardCount(),
             backup.fingerprint(),
             Integer.MAX_VALUE,
+            backup.isAtTopicBudget(),
             backup.resolver(),
             backup.sizesByShard());
     Supplier<LocalClusterOptions> options =

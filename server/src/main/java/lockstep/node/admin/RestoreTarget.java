@@ -76,10 +76,7 @@ final class RestoreTarget {
             options.limits().maxTopicBytes(),
             TopicSpace.computeBudgetBytes(
                 diskBytes - stateBytes - thresholds.reserveBytes(), options.minWalBytes()));
-    long maxTopicBytes =
-        sizes.hasEvictableValues()
-            ? TopicSpace.computeEvictionBytes(budgetBytes)
-            : budgetBytes + budgetBytes / 4;
+    long maxTopicBytes = computeMaxTopicBytes(sizes, budgetBytes);
     if (sizes.topicBytes() > maxTopicBytes) {
       return new AdminReply.Refused(
           "the topics of node %d would take %d MiB, and its disk budget of %d MiB allows %d MiB: give it a larger disk or max-topic-size, or restore to more servers"
@@ -90,6 +87,16 @@ final class RestoreTarget {
                   maxTopicBytes >> 20));
     }
     return new AdminReply.Done();
+  }
+
+  /** An original at its budget exceeds the eviction size between checks, up to a full budget. */
+  private static long computeMaxTopicBytes(RecoveryRequest.CheckDisk sizes, long budgetBytes) {
+    if (!sizes.hasEvictableValues()) {
+      return budgetBytes + budgetBytes / 4;
+    }
+    return sizes.isOriginalAtBudget()
+        ? budgetBytes + budgetBytes / 16
+        : TopicSpace.computeEvictionBytes(budgetBytes);
   }
 
   /** Runs on the control loop, like {@link NodeCore#joinCluster}, which it must not overlap. */
