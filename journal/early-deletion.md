@@ -8,6 +8,7 @@ Quotas did the same on an estimate, and retention trusted one wall clock.
 A node publishes its limit. Each leader near a limit publishes an *offer*: its size, and the ages and sizes of its acknowledged segments. A leader deletes a segment
 only if the recent offers exceed the limit even without all their older segments. An offer from before a deletion lists what was deleted, so repeating it deletes nothing more.
 A missing offer counts as an empty shard, which can only delete less. Quotas use the same offers.
+A shard that has had no majority for 4 s counts toward a node's limit with the size of that node's own replica, which is a current measurement.
 
 | Option | Verdict |
 |---|---|
@@ -21,12 +22,15 @@ A missing offer counts as an empty shard, which can only delete less. Quotas use
 ## Wrong guesses
 
 - That the old leaders would evict enough during a rolling upgrade. They do not if their shards are small, and [puts stopped](bugs/eviction-stopped-in-a-rolling-upgrade.md).
+- That a missing offer only delays deletion. For a lost shard it [stopped puts on the healthy ones](bugs/k741-lost-shard-stops-eviction.md).
+- That a backup at the budget is below 85% of it. Under load [most were above](bugs/k740-backup-at-the-budget-is-refused.md).
 - That any peer's sample could replace a wrong clock. The sample of a peer that had been paused put values 1.5 s in the future, which the simulator found.
 
 ## What remains
 
 - A segment goes whole, with up to 16 MiB. If the budget is below that for each partition, new values go with the old ones.
 - A server that replaces another under the same node id gets all its replicas, whatever its budget. Other data on a server's disk, such as a backup, also shrinks the budget.
+- A quota refuses puts by the last report of a lost shard, and evicts nothing for it: behind a partition that shard can have shrunk. So one with over an eighth of the quota can stop puts.
 - Two wrong clocks of three, even within one ping of each other, decide the time.
 
 ## The check

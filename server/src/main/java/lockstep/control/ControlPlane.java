@@ -76,7 +76,7 @@ public final class ControlPlane implements PeerEvents {
     failureDetector =
         new FailureDetector(loop, environment.network(), directory, this, services.timeouts());
     resources = new ResourceMonitor(loops, services);
-    topicReports = new TopicReports(services, resources::getTopicReading);
+    topicReports = new TopicReports(services, resources::getTopicReading, resources::getCapacity);
     stallGuard =
         new StallGuard(
             environment.stalledCalls(), failureDetector::broadcast, environment.supervisor()::halt);

@@ -1,7 +1,10 @@
 package lockstep.control;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -13,6 +16,8 @@ import lockstep.peer.ClusterClock;
 import lockstep.peer.ControlMessage.TopicReport;
 import lockstep.peer.Peer;
 import lockstep.peer.PeerDirectory;
+import lockstep.raft.Member;
+import lockstep.raft.Membership;
 import lockstep.replica.context.NodeServices;
 import lockstep.transport.EventLoop;
 
@@ -21,13 +26,24 @@ import lockstep.transport.EventLoop;
  * and the {@link lockstep.memory.EvictionTable}. Runs on the control loop.
  */
 final class TopicReports {
+  /** A shard counts as lost after this many election timeouts without a live majority. */
+  private static final int LOST_TIMEOUT_COUNT = 2;
+
   private final NodeServices services;
   private final Supplier<TopicBudget.Reading> readings;
+  private final Supplier<NodeCapacity> ownCapacity;
   private final EventLoop loop;
 
-  TopicReports(NodeServices services, Supplier<TopicBudget.Reading> readings) {
+  /** For each shard without a live majority, the time at which it counts as lost. */
+  private final Map<Integer, Long> lossTimesByShard = new HashMap<>();
+
+  TopicReports(
+      NodeServices services,
+      Supplier<TopicBudget.Reading> readings,
+      Supplier<NodeCapacity> ownCapacity) {
     this.services = services;
     this.readings = readings;
+    this.ownCapacity = ownCapacity;
     loop = services.environment().controlLoop();
   }
 
@@ -44,6 +60,7 @@ final class TopicReports {
     PeerDirectory directory = services.directory();
     List<ClusterClock.Sample> clockSamples = new ArrayList<>();
     List<DiskLimit> limits = new ArrayList<>();
+    updateLossTimes();
     addLimit(limits, directory.getOwnNodeId(), readings.get().evictionBytes());
     for (Peer peer : directory.getPeers()) {
       Peer.TopicSample sample = peer.getTopicSample();
@@ -89,11 +106,46 @@ final class TopicReports {
     return maxBytes - 1;
   }
 
-  private void addLimit(List<DiskLimit> limits, int nodeId, long evictionBytes) {
-    if (evictionBytes != Long.MAX_VALUE) {
-      Set<Integer> shards = listShards(nodeId);
-      limits.add(new DiskLimit(evictionBytes - countUnofferedBytes(shards), shards));
+  private void updateLossTimes() {
+    long lossTime = loop.nanoTime() + LOST_TIMEOUT_COUNT * services.timeouts().getElectionNanos();
+    for (Route route : services.routes().getRoutes()) {
+      if (hasLiveMajority(route.membership())) {
+        lossTimesByShard.remove(route.shard());
+      } else {
+        lossTimesByShard.putIfAbsent(route.shard(), lossTime);
+      }
     }
+  }
+
+  private boolean hasLiveMajority(Membership membership) {
+    int liveCount = 0;
+    for (Member member : membership.members()) {
+      liveCount += member.isVoter() && services.directory().isAlive(member.nodeId()) ? 1 : 0;
+    }
+    return liveCount >= membership.getQuorumSize();
+  }
+
+  private boolean isLost(int shard) {
+    Long lossTime = lossTimesByShard.get(shard);
+    return lossTime != null && loop.nanoTime() - lossTime >= 0;
+  }
+
+  /** A lost shard can evict nothing, so the other shards of the node share what it leaves. */
+  private void addLimit(List<DiskLimit> limits, int nodeId, long evictionBytes) {
+    if (evictionBytes == Long.MAX_VALUE) {
+      return;
+    }
+    Set<Integer> shards = new HashSet<>(listShards(nodeId));
+    long lostBytes = 0;
+    if (!lossTimesByShard.isEmpty()) {
+      Peer peer = services.directory().findPeer(nodeId);
+      for (ReplicaSize size : (peer == null ? ownCapacity.get() : peer.getCapacity()).replicas()) {
+        if (isLost(size.shard()) && shards.remove(size.shard())) {
+          lostBytes += size.topicBytes();
+        }
+      }
+    }
+    limits.add(new DiskLimit(evictionBytes - lostBytes - countUnofferedBytes(shards), shards));
   }
 
   /**

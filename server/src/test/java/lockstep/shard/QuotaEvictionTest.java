@@ -19,6 +19,7 @@ import lockstep.time.Timeouts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota evicts the values of topics only by its measured usage. */
 class QuotaEvictionTest {
@@ -120,6 +121,20 @@ class QuotaEvictionTest {
     }
 
     assertThat(topic.countValues()).isEqualTo(70);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a quota refuses puts while a shard with over an eighth of it has no leader",
+      withExceptions = AssertionError.class)
+  void evictionContinuesBesideALostShard() {
+    new Topic(2).putValues(30);
+    Topic topic = new Topic(1);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    fixture.shards.get(2).isDown = true;
+    fixture.advanceTime(Duration.ofSeconds(10));
+
+    topic.putValues(100);
   }
 
   @Test
