@@ -19,6 +19,7 @@ import lockstep.protocol.ShardMap;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.Test;
 
 /** No entry, message or outbox grows with the number of waiters, keys or attempts. */
@@ -51,9 +52,13 @@ class SizeBoundTest {
   }
 
   private void checkResumedWaiters(List<TestClient> waiters, int shard) {
+    checkResumedWaiters(waiters, shard, fixture::releaseMessages);
+  }
+
+  private void checkResumedWaiters(List<TestClient> waiters, int shard, Runnable resumeWaiters) {
     fixture.settle();
     assertThat(waiters).allMatch(waiter -> !waiter.unanswered.isEmpty());
-    fixture.releaseMessages();
+    resumeWaiters.run();
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(waiters).allMatch(waiter -> waiter.unanswered.isEmpty());
     assertThat(waiters)
@@ -89,6 +94,29 @@ class SizeBoundTest {
     holdGrant(channel, 0);
     waiters.forEach(waiter -> waiter.send(new Operation.Offer(channel, new byte[VALUE_BYTES])));
     checkResumedWaiters(waiters, 0);
+  }
+
+  @Test
+  void putsThatWaitedForAnEarlierReservationFillSeveralEntries() {
+    fixture.clusterVersion = FormatVersion.VERSION_5;
+    fixture.advanceTime(Duration.ofSeconds(1));
+    ObjectName channel = fixture.createName("tasks", 0);
+    TestClient first = fixture.connect(0);
+    int size = WAITER_COUNT + 1;
+    first.call(
+        new Operation.CreateChannel(channel, new ChannelBuffer(ChannelBuffer.Kind.FIXED, size)));
+    IntStream.range(0, size).forEach(index -> first.put(channel, "old"));
+    List<TestClient> waiters = connectWaiters(0);
+    first.call(new Operation.Reserve(channel, true));
+    waiters.forEach(waiter -> waiter.call(new Operation.Reserve(channel, true)));
+    fixture.connect(0).demand(channel, size);
+    for (TestClient waiter : waiters) {
+      waiter.call(new Operation.PutReserved(channel, waiter.lastSequence, new byte[VALUE_BYTES]));
+    }
+    checkResumedWaiters(
+        waiters,
+        0,
+        () -> first.call(new Operation.PutReserved(channel, first.lastSequence, new byte[1])));
   }
 
   @Test

@@ -281,6 +281,8 @@ final class RequestAdmission {
 
     } else if (operation instanceof Operation.Transact transact) {
       return tryTransact(session, request, transact);
+    } else if (mustAwaitMemory(session, operation)) {
+      return false;
     } else if (channelOperation != null) {
       channelOperations.startOperation(session, sequence, channelOperation);
     } else {
@@ -288,6 +290,25 @@ final class RequestAdmission {
           session, sequence, operation, OperationChecks.getTarget(operation));
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code operation}, which is no transaction, would wait for a grant, and the
+   * pool of requests has no room for it. The pool already counts the payload of a waiting message.
+   */
+  private boolean mustAwaitMemory(LeaderSession session, Operation operation) {
+    boolean exceedsQuota = term.memory.exceedsRequestQuota(session.getRunningHeapBytes());
+    if (!exceedsQuota && !term.memory.requests.getPool().isExhausted()) {
+      return false;
+    }
+    Operation.ChannelOperation channelOperation = operation.asChannelOperation();
+    int deferredBytes =
+        channelOperation == null
+            ? watchOperations.estimateDeferredBytes(operation)
+            : channelOperations.estimateDeferredBytes(session, channelOperation);
+    int countedBytes = session.waitingMessages.isEmpty() ? 0 : operation.getPayloadBytes();
+    return deferredBytes > 0
+        && (exceedsQuota || !term.memory.hasRoomForRequest(deferredBytes - countedBytes));
   }
 
   /**

@@ -120,7 +120,7 @@ public final class ChannelChanges {
   @Nullable RunningRequest deferOperation(
       long sessionId, Operation.ChannelOperation operation, Runnable retry) {
     PendingChange change = changes.get(operation.channel());
-    if (change == null || !change.sessionIds.contains(sessionId) || !isWrite(operation)) {
+    if (!followsOwnChange(sessionId, operation)) {
       change =
           changesChannel(operation) || dependsOnClaims(operation)
               ? findPendingChange(operation.channel(), operation instanceof Operation.DeleteChannel)
@@ -133,6 +133,16 @@ public final class ChannelChanges {
     change.waiters.add(waiter);
     change.sessionIds.add(sessionId);
     return waiter;
+  }
+
+  /** Returns whether {@link #deferOperation} would defer {@code write} now. */
+  boolean wouldDeferWrite(long sessionId, Operation.ChannelOperation write) {
+    return followsOwnChange(sessionId, write) || dependsOnClaims(write);
+  }
+
+  private boolean followsOwnChange(long sessionId, Operation.ChannelOperation operation) {
+    PendingChange change = changes.get(operation.channel());
+    return change != null && change.sessionIds.contains(sessionId) && isWrite(operation);
   }
 
   /** Returns whether {@link #deferOperation} can defer {@code operation}. */
@@ -275,7 +285,6 @@ public final class ChannelChanges {
       while (!change.waiters.isEmpty()) {
         Waiter waiter = change.waiters.iterator().next();
         waiter.stop();
-        term.closeFullEntry();
         waiter.task.run();
       }
     }

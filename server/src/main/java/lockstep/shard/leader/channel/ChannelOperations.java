@@ -71,6 +71,16 @@ public final class ChannelOperations implements ChannelListener {
     this.probeResponder = probeResponder;
   }
 
+  /** Returns the size of the values of {@code operation} if it would wait for claims, or 0. */
+  public int estimateDeferredBytes(LeaderSession session, Operation.ChannelOperation operation) {
+    boolean wouldWait =
+        operation.getPayloadBytes() > 0
+            && (operation.channel().isTopicName()
+                ? !topicBarrier.listAwaitedKeys(operation).isEmpty()
+                : channelChanges.wouldDeferWrite(session.getId(), operation));
+    return wouldWait ? operation.getPayloadBytes() : 0;
+  }
+
   public void startOperation(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
     List<PutKey> putKeys =
@@ -204,6 +214,8 @@ public final class ChannelOperations implements ChannelListener {
 
   private void applyOperation(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    // One task can resume any number of deferred operations.
+    term.closeFullEntry();
     long sessionId = session.getId();
     if (gateway.tryDenyDeferredRequest(session, sequence, operation.channel(), operation)) {
       return;

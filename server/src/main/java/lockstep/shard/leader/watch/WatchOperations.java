@@ -42,6 +42,14 @@ public final class WatchOperations {
     this.watches = watches;
   }
 
+  /** Returns the size of the result of {@code operation} if it is a watch that would wait, or 0. */
+  public int estimateDeferredBytes(Operation operation) {
+    return operation instanceof Operation.Watch watch
+            && (refresher.isAway(watch.name()) || grantedKeys.isGranted(watch.name()))
+        ? objectTable.getRecordBytes(watch.name())
+        : 0;
+  }
+
   /**
    * Runs {@code operation}, a watch or an unwatch of {@code name}. Like a read, a watch waits once
    * for the present grants of {@code name}, or for a refresh if it has moved. An unwatch waits only
@@ -70,6 +78,8 @@ public final class WatchOperations {
             ? refresher.addWaiter(name, refresher.getNextRefreshNumber(), isWatch, resume, null)
             : grantedKeys.addWaiter(name, resume);
     gateway.deferRequest(session, sequence, waiter);
+    session.countRunningRequest(
+        sequence, estimateDeferredBytes(operation), term.context.nanoTime());
   }
 
   private void applyOperation(
@@ -83,7 +93,14 @@ public final class WatchOperations {
       return;
     }
     StoredObject object = watch.kind() == null ? null : objectTable.findObject(name);
-    if (object != null && object.kind() != watch.kind()) {
+    // The object may have grown since the admission, and other results may have filled the pool.
+    Result.Failed refusal =
+        sequence == session.session.getNextSequence()
+            ? null
+            : term.memory.findResultRefusal(objectTable.getRecordBytes(name));
+    if (refusal != null) {
+      term.rejectRequest(session.getId(), sequence, refusal);
+    } else if (object != null && object.kind() != watch.kind()) {
       String message = "cannot watch " + name + ": its kind is " + object.kind();
       term.rejectRequest(
           session.getId(), sequence, new Result.Failed(FailureKind.NOT_FOUND, message));

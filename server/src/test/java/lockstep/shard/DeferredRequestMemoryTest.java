@@ -1,0 +1,164 @@
+package lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import lockstep.memory.MemoryBudget;
+import lockstep.memory.MemoryBudget.Use;
+import lockstep.protocol.ChannelBuffer;
+import lockstep.protocol.ObjectName;
+import lockstep.protocol.Operation;
+import lockstep.protocol.Result;
+import lockstep.protocol.TopicName;
+import lockstep.protocol.TopicRequest;
+import lockstep.protocol.TopicSettings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The requests that wait for a grant stay within the leader's pools, each of which has 4 MiB. */
+class DeferredRequestMemoryTest {
+  private static final long POOL_BYTES = 4L << 20;
+  private static final int VALUE_BYTES = 500_000;
+  private static final String VALUE = "x".repeat(VALUE_BYTES);
+  private static final int CLIENT_COUNT = 40;
+
+  private final ShardFixture fixture = new ShardFixture(2);
+  private final MemoryBudget memory = new MemoryBudget(100L << 20, 40L << 20);
+
+  @AfterEach
+  void checkReplicas() {
+    fixture.checkReplicas();
+  }
+
+  private List<TestClient> connectClients(int shard) {
+    fixture.shards.get(shard).memory = memory;
+    fixture.failOver(shard);
+    return Stream.generate(() -> fixture.connect(shard)).limit(CLIENT_COUNT).toList();
+  }
+
+  /** Starts a transaction of the other shard, which keeps its grant to put on {@code target}. */
+  private void holdPutGrant(ObjectName target, int shard) {
+    ObjectName key = fixture.createName("key", 1 - shard);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    fixture
+        .connect(1 - shard)
+        .transact(
+            List.of(key),
+            List.of(),
+            List.of(target),
+            run -> run.append(key, "a") + run.put(target, "first"));
+    fixture.settle();
+  }
+
+  /** Starts a transaction of shard 1, which keeps its grant to write {@code key} of shard 0. */
+  private void holdWriteGrant(ObjectName key, String value) {
+    ObjectName otherKey = fixture.createName("other", 1);
+    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    fixture
+        .connect(1)
+        .transact(
+            List.of(otherKey, key),
+            run -> {
+              run.write(key, value);
+              return run.append(otherKey, "a");
+            });
+    fixture.settle();
+  }
+
+  private long getUsedBytes(Use use) {
+    return memory.getPool(use).getUsedBytes();
+  }
+
+  /** Ends the grant. The clients then release their results, and repeat dropped requests. */
+  private void checkAllRequestsSucceed(List<TestClient> clients) {
+    fixture.releaseMessages();
+    for (int round = 0; round < CLIENT_COUNT; round++) {
+      fixture.advanceTime(Duration.ofMillis(100));
+      assertThat(getUsedBytes(Use.RESULTS)).isLessThan(2 * POOL_BYTES + 2 * VALUE_BYTES);
+      for (TestClient client : clients) {
+        if (client.unanswered.isEmpty()) {
+          client.release(0, client.lastSequence + 1);
+        } else {
+          client.reconnect();
+        }
+      }
+    }
+    assertThat(clients).allMatch(client -> client.unanswered.isEmpty());
+    assertThat(clients)
+        .flatExtracting(client -> client.results.values())
+        .noneMatch(Result::isRefusal);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500000", "200, 2000"})
+  void putsThatWaitForTheKeyOfATopicStayWithinThePool(int putCount, int valueBytes) {
+    TopicName topic = TopicName.ofTopic("events", 1);
+    ObjectName target = TopicName.createKeyName(topic.toObjectName(), 1);
+    int shard = target.getShard(2);
+    List<TestClient> clients = connectClients(shard);
+    TopicSettings settings = new TopicSettings(1, 60_000, TopicSettings.UNLIMITED_BYTES);
+    clients
+        .get(0)
+        .call(
+            new Operation.UseTopic(
+                topic.listPartitions().get(0), new TopicRequest.CreatePartition(settings)));
+    holdPutGrant(target, shard);
+    for (TestClient client : clients) {
+      for (int count = 0; count < putCount; count++) {
+        client.put(target, "x".repeat(valueBytes), 0, "key");
+      }
+    }
+    fixture.settle();
+    assertThat(getUsedBytes(Use.REQUESTS)).isBetween(POOL_BYTES / 2, POOL_BYTES + VALUE_BYTES);
+    checkAllRequestsSucceed(clients);
+  }
+
+  @Test
+  void offersThatWaitForAClaimStayWithinThePool() {
+    ObjectName channel = fixture.createName("tasks", 0);
+    List<TestClient> clients = connectClients(0);
+    ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1);
+    clients.get(0).call(new Operation.CreateChannel(channel, buffer));
+    holdPutGrant(channel, 0);
+    clients.forEach(client -> client.send(new Operation.Offer(channel, new byte[VALUE_BYTES])));
+    fixture.settle();
+    assertThat(getUsedBytes(Use.REQUESTS)).isBetween(POOL_BYTES / 2, POOL_BYTES + VALUE_BYTES);
+
+    TestClient producer = fixture.connect(0);
+    ObjectName otherChannel = fixture.createName("reports", 0);
+    producer.call(new Operation.CreateChannel(otherChannel, buffer));
+    assertThat(producer.call(new Operation.Offer(otherChannel, new byte[VALUE_BYTES])))
+        .isEqualTo(new Result.Done());
+    checkAllRequestsSucceed(clients);
+  }
+
+  @Test
+  void watchesOfALargeGrantedObjectWaitForMemory() {
+    ObjectName key = fixture.createName("key", 0);
+    List<TestClient> clients = connectClients(0);
+    fixture.connect(0).transact(List.of(key), run -> run.write(key, VALUE).substring(0, 1));
+    holdWriteGrant(key, VALUE.replace('x', 'y'));
+    clients.forEach(client -> client.send(new Operation.Watch(key)));
+    fixture.settle();
+    checkAllRequestsSucceed(clients);
+  }
+
+  @Test
+  void watchesOfAnObjectThatGrowsDuringItsGrantAreRefusedAtTheLimit() {
+    ObjectName key = fixture.createName("key", 0);
+    List<TestClient> clients = connectClients(0);
+    fixture.connect(0).append("a", key);
+    holdWriteGrant(key, VALUE);
+    clients.forEach(client -> client.send(new Operation.Watch(key)));
+    fixture.releaseMessages();
+    fixture.settle();
+    assertThat(getUsedBytes(Use.RESULTS)).isBetween(POOL_BYTES, 2 * POOL_BYTES + 2 * VALUE_BYTES);
+    assertThat(clients)
+        .extracting(client -> client.results.get(client.lastSequence))
+        .allMatch(result -> result instanceof Result.Watching || result.isRefusal());
+  }
+}
