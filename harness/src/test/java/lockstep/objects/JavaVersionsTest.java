@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that share values, although they have other versions of the classes, or none. */
 class JavaVersionsTest {
@@ -275,6 +276,55 @@ class JavaVersionsTest {
             declaration.formatted(check + "price = Math.floor(price);"));
     assertThat(runVersions(versions, 0, 1, 0))
         .containsExactly("Rate[price=0.25]", "Rate[price=0.0]", "Rate[price=0.25]");
+  }
+
+  /**
+   * Returns what the first version reads after the second has added an entry beside {@code value}.
+   */
+  private String readAfterUpdate(String value, String fields, String constructorBody)
+      throws Exception {
+    String declaration = "record Rate(%s) { Rate { %s } }";
+    List<JavaProgram> versions =
+        compileVersions(
+            """
+            state.create(Map.of("value", createValue()));
+            state.updateVoid(map -> { map.put("other", Rate.class.getName()); return map; });
+            System.out.println(state.getValue().get("value"));
+            """,
+            declaration.formatted(fields, "") + "static Object createValue() {" + value + "}",
+            declaration.formatted(fields, constructorBody)
+                + "static Object createValue() { return 0; }");
+    return runVersions(versions, 0, 1, 0).get(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stored version shares the argument that the constructor modifies",
+      withExceptions = AssertionError.class)
+  void updateKeepsAFieldThatItsConstructorModifiesInPlace() throws Exception {
+    assertThat(
+            readAfterUpdate(
+                "return new Rate(new ArrayList<>(List.of(0, 1)));",
+                "List<Integer> prices",
+                "prices.removeIf(price -> price == 0);"))
+        .isEqualTo("Rate[prices=[0, 1]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a key under a custom comparator is stored in the version that ordered it",
+      withExceptions = AssertionError.class)
+  void updateKeepsASortedKeyThatItsConstructorWouldChange() throws Exception {
+    assertThat(
+            readAfterUpdate(
+                """
+                Set<Rate> rates = new TreeSet<>((Comparator<Rate> & java.io.Serializable) (a, b) -> Double.compare(a.price(), b.price()));
+                rates.add(new Rate(0.25));
+                return rates;
+                """,
+                "double price",
+                "price = Math.floor(price);"))
+        .isEqualTo("[Rate[price=0.25]]");
   }
 
   @Test
