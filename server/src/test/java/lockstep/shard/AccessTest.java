@@ -2,6 +2,7 @@ package lockstep.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.shard.access.Permission.ALL;
+import static lockstep.test.UnmetExpectation.checkExpectation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,12 +20,14 @@ import lockstep.protocol.ServerMessage;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.inspection.ShardQuery;
 import lockstep.shard.inspection.ShardReport;
+import lockstep.test.UnmetExpectation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The interleavings of permissions and quotas. The harness tests each operation of the API. */
 class AccessTest {
@@ -231,6 +234,26 @@ class AccessTest {
 
     assertThat(guest.getFailure(parked)).isEqualTo(FailureKind.FORBIDDEN);
     assertThat(owner.getDeliveredValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a revocation does not end a transaction that waits for room",
+      withExceptions = UnmetExpectation.class)
+  void revocationEndsATransactionThatWaitsForRoom() {
+    owner.put(channel, "first");
+    long sequence =
+        guest.transact(List.of(), List.of(), List.of(channel), run -> "" + run.put(channel, "g"));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    assertThat(guest.results).doesNotContainKey(sequence);
+
+    revokeGuest();
+    fixture.advanceTime(Duration.ofSeconds(10));
+    boolean isAnswered = guest.results.containsKey(sequence);
+
+    owner.call(new Operation.Poll(channel));
+    assertThat(guest.getFailure(sequence)).isEqualTo(FailureKind.FORBIDDEN);
+    checkExpectation(() -> assertThat(isAnswered).as("denied before there is room").isTrue());
   }
 
   @Test

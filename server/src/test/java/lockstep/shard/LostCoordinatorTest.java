@@ -1,5 +1,6 @@
 package lockstep.shard;
 
+import static lockstep.test.UnmetExpectation.checkExpectation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,10 +11,12 @@ import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.test.UnmetExpectation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 loses its majority while its transaction has a claim on shard 1. */
 class LostCoordinatorTest {
@@ -46,6 +49,37 @@ class LostCoordinatorTest {
     long readId = client.read(key);
     assertWaitsForCoordinator(() -> client.readValues.containsKey(readId));
     assertThat(client.readValues).containsEntry(readId, "a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost coordinator can release a granted key",
+      withExceptions = UnmetExpectation.class)
+  void grantedKeyOfAHealthyShardBecomesReadableDuringTheOutage() {
+    assertBecomesReadable(key);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost pool can return a key that has moved to it",
+      withExceptions = UnmetExpectation.class)
+  void movedKeyOfAHealthyShardBecomesReadableDuringTheOutage() {
+    ObjectName moved = fixture.createName("moved", 1);
+    client.append("a", moved);
+    fixture.settle();
+    fixture.requestMove(moved, 2);
+    fixture.settle();
+    assertThat(fixture.shards.get(2).getStatistics().adoptedKeyCount()).isEqualTo(1);
+    fixture.shards.get(2).isDown = true;
+
+    assertBecomesReadable(moved);
+  }
+
+  private void assertBecomesReadable(ObjectName name) {
+    long readId = client.read(name);
+    fixture.advanceTime(Duration.ofSeconds(30));
+    assertThat(fixture.readValue(fixture.createName("free", 1))).isEmpty();
+    checkExpectation(() -> assertThat(client.readValues).containsKey(readId));
   }
 
   @Test

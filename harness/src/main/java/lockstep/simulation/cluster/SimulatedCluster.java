@@ -102,11 +102,15 @@ public final class SimulatedCluster {
 
   /** As {@link #addServer()}, for a server that has {@code nodeId}, a new address and no data. */
   public SimulatedServer addServer(int nodeId) {
+    return addServer(nodeId, "zone" + nodeId);
+  }
+
+  public SimulatedServer addServer(int nodeId, String zone) {
     NodeOptions options =
         new NodeOptions(
             "simulation",
             nodeId,
-            "zone" + nodeId,
+            zone,
             new Address("server-" + hostCount++, PORT),
             profile.shardOptions().timeouts(),
             profile.replacementDelay(),

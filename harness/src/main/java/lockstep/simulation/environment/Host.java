@@ -26,6 +26,7 @@ public final class Host {
   boolean dropsInboundConnections;
   boolean isPoweredOn = true;
   long extraDelay;
+  long receiveNanosPerByte;
   private @Nullable String clientName;
 
   Host(String name) {
@@ -35,6 +36,11 @@ public final class Host {
   /** Adds a random delay of up to {@code nanos} to each packet from or to this host. */
   public void setExtraDelay(long nanos) {
     extraDelay = nanos;
+  }
+
+  /** Limits the rate at which each connection of this host receives. */
+  public void setReceiveRate(long bytesPerSecond) {
+    receiveNanosPerByte = Scheduler.SECOND / bytesPerSecond;
   }
 
   /** Gives the later connections of this host a client's certificate. */

@@ -92,6 +92,9 @@ public final class Socket implements Connection {
 
   private void sendPacket(byte[] packet) {
     outgoing.add(packet);
+    lastArrivalTime =
+        Math.max(lastArrivalTime, network.scheduler.getTime())
+            + packet.length * getPeerHost().receiveNanosPerByte;
     scheduleTransmission(0);
   }
 

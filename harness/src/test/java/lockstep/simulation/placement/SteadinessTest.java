@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
 import static lockstep.simulation.placement.LoadedCluster.BUSY_SHARD;
+import static lockstep.test.UnmetExpectation.checkExpectation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -17,8 +18,10 @@ import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.cluster.StatusRound;
 import lockstep.simulation.environment.Scheduler;
 import lockstep.simulation.environment.SimulatedProcess;
+import lockstep.test.UnmetExpectation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No call may take a second, whatever happens to one server. */
 class SteadinessTest {
@@ -187,6 +190,21 @@ class SteadinessTest {
 
     assertThat(stop.shouldWait()).isTrue();
     assertThat(busyServer.requestStop().shouldWait()).as("a later request").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no agreement orders two stops that start within one heartbeat",
+      withExceptions = UnmetExpectation.class)
+  void serverThatWaitsForAWarmUpDoesNotStopAtTheSameInstantAsAnother() {
+    restartPeer();
+    PendingStop stop = busyServer.requestStop();
+    assertThat(stop.shouldWait()).isTrue();
+    PendingStop otherStop = getPeer(1).requestStop();
+    scheduler.runFor(15 * SECOND);
+
+    List<Boolean> waits = List.of(stop.shouldWait(), otherStop.shouldWait());
+    checkExpectation(() -> assertThat(waits).as("whether each server waits").contains(true));
   }
 
   /** Leaves the peer caught up, but cold. */

@@ -3,6 +3,7 @@ package lockstep.simulation.workload;
 import static java.util.stream.Collectors.partitioningBy;
 import static lockstep.simulation.environment.Scheduler.MILLISECOND;
 import static lockstep.simulation.environment.Scheduler.SECOND;
+import static lockstep.test.UnmetExpectation.checkExpectation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +17,11 @@ import lockstep.peer.DataConnections;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.environment.SimulatedDisk;
 import lockstep.simulation.workload.ScriptedNodes.Client;
+import lockstep.test.UnmetExpectation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -235,6 +238,36 @@ class RestartProofTest {
     restarted.endOutage();
 
     assertWaitsForHolder("neither a host marker nor a stop token");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a power loss cannot be told from a rollback of the disk",
+      withExceptions = UnmetExpectation.class)
+  void intactMajorityResumesAfterAPowerLoss() {
+    stopHolder();
+    restarted.startOutage(true);
+    restarted.endOutage();
+
+    assertResumesWithoutHolder();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "servers that restart together cannot confirm each other's proofs",
+      withExceptions = UnmetExpectation.class)
+  void intactMajorityResumesAfterCrashingTogether() {
+    crashBothRunningServers();
+
+    assertResumesWithoutHolder();
+  }
+
+  private void assertResumesWithoutHolder() {
+    CompletableFuture<Long> write = nodes.connectClient().increment(0);
+    boolean isAnswered = nodes.scheduler.runUntil(write::isDone, 30 * SECOND);
+    holder.endOutage();
+    assertThat(nodes.awaitResult(write)).isEqualTo(1);
+    checkExpectation(() -> assertThat(isAnswered).as("answered by two servers").isTrue());
   }
 
   private void stopHolder() {
