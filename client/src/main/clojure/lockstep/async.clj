@@ -303,7 +303,8 @@
 
 (defn delivery-count
   "Returns how many times the held value has been delivered, starting at 1. A delivery to a client
-  that failed counts even if that client never received it. Not available inside ls/dosync."
+  that failed counts even if that client never received it. One that a client gave back unprocessed,
+  as a closing consumer does, counts only if it was the first. Not available inside ls/dosync."
   [^RemoteChannel channel value]
   (check-remote-channel channel)
   (long (.getDeliveryCount (.getDelivery channel value))))
@@ -475,8 +476,8 @@
     exception that one of them caused, as after waiting for a full channel. Neither does one that a
     quota, a shortage of disk or heap, or the client's memory budget refuses. The value is delayed for
     up to 30 s. :on-error gets the first such error, and each unknown outcome.
-  - :timeout-ms uses no attempt either if a read, a write, put! or >!! of handler has then been
-    waiting for 1 s, or for half of that timeout.
+  - :timeout-ms uses no attempt either if a read, a write or a put of handler has then been
+    waiting for 100 ms, or for half of that timeout. A put! without a callback is no such wait.
 
   Dead letters
   - A dead letter is the value as it was put, without its ordering key. To discard dead letters, pass

@@ -19,6 +19,9 @@
 (defn get-port [clause]
   (if (vector? clause) (nth clause 0 nil) clause))
 
+(defn- remote-put? [clause]
+  (and (vector? clause) (instance? RemoteChannel (get-port clause))))
+
 (defn- lock-blocking [^Selection selection]
   (let [unlocked (ParkingFuture.)]
     (when-not (.tryLock selection (Thread/currentThread) #(.complete unlocked true))
@@ -117,4 +120,5 @@
                       executor
                       #(finish [(:default options) :default])
                       (reify Consumer (accept [_ error] (finish error))))
+      (cond-> (some remote-put? clauses) ChannelPort/reportPutSelection)
       .startClauses)))

@@ -73,15 +73,44 @@
     (let [results (open-channel client :earlier)
           release (promise)]
       (try
-        (is (= #{:own-wait}
+        (is (= #{:own-wait :own-take-clause :own-wait-after-put}
                (list-dead-letters client
                                   {:put #(lsa/put! results %2)
                                    :blocking-put #(a/>!! results %2)
                                    :future #(future (lsa/put! results %2))
+                                   :go-block #(a/<!! (a/go (a/>! results %2)))
+                                   :callback #(let [result (promise)] (a/put! results %2 (partial deliver result)) result)
+                                   :clause #(a/alts!! [[results %2] (a/chan)])
+                                   :go-clause #(a/<!! (a/go (a/alts! [[results %2] (a/chan)])))
                                    :transaction #(ls/dosync (lsa/put! results (:name %2)))
-                                   :own-wait (fn [_ _] @release)}
+                                   :own-wait (fn [_ _] @release)
+                                   :own-take-clause (fn [_ _] (a/alts!! [(open-channel client) (a/thread @release)]))
+                                   :own-wait-after-put (fn [_ task] (a/put! results task) @release)}
                                   {:timeout-ms 5000})))
         (finally (deliver release nil))))))
+
+(deftest closed-consumers-make-no-prefetched-value-run-alone
+  (with-open [client (connect-client)]
+    (let [channel-name (create-name)
+          tasks (lsa/chan client channel-name 8)
+          options {:dead-letter (a/chan 1)}
+          running-count (atom 0)
+          release (promise)]
+      (dotimes [id 6] (lsa/put! tasks {:id id}))
+      (dotimes [round 4]
+        (let [started (promise)
+              stopped (promise)
+              ^ChannelConsumer consumer (lsa/consume tasks (fn [_] (deliver started true) @stopped) (assoc options :prefetch 8))]
+          @started
+          (wait-until #(= (- 6 round) (:held (lsa/get-stats tasks))))
+          (.stop consumer)
+          (deliver stopped true)
+          @(.getCompletion consumer)))
+      (with-open [_ (lsa/consume tasks (fn [_] (swap! running-count inc) @release) (assoc options :concurrency 2))]
+        (try
+          (wait-until #(= 2 @running-count))
+          (is (= 2 (:held (lsa/get-stats tasks))))
+          (finally (deliver release nil)))))))
 
 (defn- run-worker
   "Consumes the closed channels with a new client, until they have ended or the value :fatal runs.

@@ -12,7 +12,6 @@ import lockstep.client.runtime.ParkingFuture;
 import lockstep.client.session.Cancellable;
 import lockstep.client.session.ClientMemoryBudget;
 import lockstep.protocol.DeliveryId;
-import lockstep.protocol.Operation;
 
 /**
  * Takes of one channel that wait together until the first of them ends. The others are then
@@ -111,7 +110,7 @@ final class BatchTake {
         }
         isFull = memory.isFull();
       } else if (isFull && !id.isPromised()) {
-        channel.submitUnanswered(new Operation.Nack(id, /* isFailure= */ false));
+        channel.submitUnanswered(taken.delivered().createReturn());
       }
     }
     memory.addUsage(-unleasedBytes);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lockstep.client.core.Selection;
@@ -101,13 +102,20 @@ public final class ChannelPort {
     if (writer.isKnownClosed()) {
       return new Completed(false);
     }
+    if (callback == null) {
+      writer.put(value, PutOptions.DEFAULTS, isCallerParked, writer::reportIfDropped);
+      return null;
+    }
+    AtomicBoolean hasEnded = new AtomicBoolean();
     writer.put(
         value,
         PutOptions.DEFAULTS,
         isCallerParked,
-        callback == null
-            ? writer::reportIfDropped
-            : outcome -> deliverInOrder(channel, callback, outcome));
+        outcome -> {
+          hasEnded.set(true);
+          deliverInOrder(channel, callback, outcome);
+        });
+    OperationOwner.reportOperation(hasEnded, AtomicBoolean::get);
     return null;
   }
 
@@ -206,6 +214,11 @@ public final class ChannelPort {
   /** Implements {@link Selection.Clause#checkEmptiness} for a take. */
   public static CompletableFuture<Boolean> checkEmptiness(RemoteChannel<?> channel) {
     return channel.channels.core.checkEmptiness(channel.getObjectName());
+  }
+
+  /** Tells the calling thread's {@link OperationOwner} of a call that has a remote put clause. */
+  public static void reportPutSelection(Selection selection) {
+    OperationOwner.reportOperation(selection, call -> !call.isActive());
   }
 
   /** Like {@link #startTakeClause}, for a put. */

@@ -3,8 +3,8 @@ package lockstep.client.consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import lockstep.client.channel.queue.ChannelQueue;
 import lockstep.client.runtime.OperationOwner;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HandlerRun extends OperationOwner {
   /** An operation that takes this long, or half of the handler's timeout, waits for something. */
-  private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_WAIT_NANOS = ChannelQueue.PARKED_PUT_DELAY_NANOS;
 
   private static final int MAX_TRACKED_OPERATIONS = 16;
 

@@ -510,7 +510,7 @@ public final class RunningConsumer implements ChannelConsumer {
     executor.execute(() -> processor.reportError(error));
   }
 
-  /** Only an early value keeps its delivery count, since no option has asked for it. */
+  /** An early value always keeps its delivery count, since no option has asked for it. */
   private void giveBack(TakeOutcome.Taken taken, boolean isEarly) {
     DeliveryId id = taken.delivered().id();
     chargeBudget(taken, -1);
@@ -521,7 +521,7 @@ public final class RunningConsumer implements ChannelConsumer {
       adjustWindow(getConcurrency());
     }
     settle(
-        isEarly ? new Operation.ReturnUnseen(id) : new Operation.Nack(id, false),
+        isEarly ? new Operation.ReturnUnseen(id) : taken.delivered().createReturn(),
         keepsOrder ? this::handleReturned : this::handleSettled);
     getWindow().releaseValue(id);
   }
