@@ -20,6 +20,7 @@ import lockstep.protocol.ScanPage;
 import lockstep.protocol.ServerMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All names have shard 0 as their home. Request 1 is an unfinished ordered call on KEY. */
 class UnfinishedCallsTest {
@@ -117,6 +118,20 @@ class UnfinishedCallsTest {
     assertThat(leader.drainRequests()).isEmpty();
     leader.reply(1, RETURNED);
     assertThat(leader.drainRequests()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transaction that passes a stuck call can discover its key once the shard is back",
+      withExceptions = AssertionError.class)
+  void transactionDoesNotPassAStuckCallWithoutTellingItsShard() {
+    handler.threadId = THREAD_ID;
+    submitTransaction(OTHER_KEY);
+    leader.send(
+        new ServerMessage.GatewayStatus(true, ScriptedCluster.NODE_IDS, true, List.of(POOL)));
+    cluster.advanceMillis(500);
+    assertThat(leader.drainOperations())
+        .noneMatch(sent -> sent instanceof Operation.Transact call && !call.keys().contains(KEY));
   }
 
   @Test
