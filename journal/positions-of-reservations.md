@@ -10,7 +10,7 @@ A reservation that has waited gets a position in `ReservationOrder`, and so does
 wait for their turn. That changes how commands apply, so it needs version 5. Further reservations are still granted, and the leader defers their puts into
 the order of the positions (`ReservationWaits`). It also defers a poll that would find no value.
 
-A poll that answers a notice is not deferred. It holds the lock of its `alts!`, and a put clause of the same call may be waiting for that lock.
+Only an `OrderedPoll` is deferred, and a poll that answers a notice [is none](bugs/k762-crossed-clauses-deadlock.md). It holds the lock of its `alts!`, and a put clause of the same call may be waiting for that lock.
 Two clients with crossed clauses would otherwise wait for each other.
 
 ## Rejected

@@ -318,7 +318,7 @@ public sealed interface Operation {
    * Result.Done}, {@link Result.Closed}, or without {@code canPark} {@link Result.WouldBlock}. If
    * the taker expires, a parked one can end with {@link Result.NotApplied}. An unbuffered channel
    * refuses it with {@code FUNCTION_REJECTED}. From version 5, one that has parked also keeps its
-   * position: later writes and the polls of an empty channel wait until it ends.
+   * position: later writes and each {@link OrderedPoll} wait until it ends.
    */
   @Tag(15)
   record Reserve(ObjectName channel, boolean canPark) implements ChannelOperation {}
@@ -395,6 +395,16 @@ public sealed interface Operation {
       this(channel, true);
     }
   }
+
+  /**
+   * A {@link Poll} that, on an empty channel, first waits for the values of the earlier {@link
+   * Reserve} requests that have a position. From version 5. The leader logs it as a {@code Poll}.
+   *
+   * <p>It must not hold the lock of an {@code alts!} with a waiting put clause, because that clause
+   * sends its value only once it has the lock.
+   */
+  @Tag(222)
+  record OrderedPoll(ObjectName channel, boolean takesValue) implements ChannelOperation {}
 
   /**
    * Parks until a {@link Poll} would not end in {@link Result.WouldBlock}, and takes nothing. While

@@ -12,10 +12,17 @@ import lockstep.protocol.Result;
 import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that arrive between the two steps of a poll that timed out, or of an alts! put. */
 class ChannelOrderTest {
+  /** Marks a rule that replicas must apply as release 0.4 does, until the cluster is finalized. */
+  private static final String VERSION_4 = "version-4";
+
   private static final Result WOULD_BLOCK = new Result.WouldBlock();
 
   private final ShardFixture fixture = new ShardFixture(1);
@@ -24,9 +31,11 @@ class ChannelOrderTest {
   private final ObjectName channel = ObjectName.of("tasks");
 
   @BeforeEach
-  void raiseVersion() {
-    fixture.clusterVersion = FormatVersion.VERSION_5;
-    fixture.advanceTime(Duration.ofSeconds(1));
+  void raiseVersion(TestInfo test) {
+    if (!test.getTags().contains(VERSION_4)) {
+      fixture.clusterVersion = FormatVersion.VERSION_5;
+      fixture.advanceTime(Duration.ofSeconds(1));
+    }
   }
 
   @AfterEach
@@ -82,11 +91,33 @@ class ChannelOrderTest {
   }
 
   @Test
+  @Tag(VERSION_4)
+  void waitingAltsPutKeepsOnlyItsRoomAtVersion4() {
+    long reservation = parkAltsPutOnFullChannel(1);
+    worker.call(new Operation.Poll(channel));
+    assertThat(worker.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
+    assertThat(worker.call(new Operation.Offer(channel, new byte[1]))).isEqualTo(WOULD_BLOCK);
+    putReservedValue(reservation, "alts");
+    worker.demand(channel, 1);
+    assertThat(worker.getDeliveredValues()).containsExactly("alts");
+  }
+
+  @Test
+  @Tag(VERSION_4)
+  void laterPutThatAlsoGetsRoomPrecedesAWaitingAltsPutAtVersion4() {
+    long reservation = parkAltsPutOnFullChannel(2);
+    putValue("later");
+    worker.demand(channel, 4);
+    putReservedValue(reservation, "alts");
+    assertThat(worker.getDeliveredValues()).containsExactly("old", "old", "later", "alts");
+  }
+
+  @Test
   void pollAfterATakeFindsAWaitingAltsPut() {
     long reservation = parkAltsPutOnFullChannel(1);
     worker.call(new Operation.Poll(channel));
-    long poll = worker.send(new Operation.Poll(channel));
-    long secondPoll = worker.send(new Operation.Poll(channel));
+    long poll = worker.send(new Operation.OrderedPoll(channel, true));
+    long secondPoll = worker.send(new Operation.OrderedPoll(channel, true));
     assertThat(worker.call(new Operation.Offer(channel, new byte[1]))).isEqualTo(WOULD_BLOCK);
     putReservedValue(reservation, "alts");
     assertThat(worker.results.get(poll))
@@ -141,7 +172,7 @@ class ChannelOrderTest {
     long reservation = parkAltsPutOnFullChannel(1);
     putValue("later");
     worker.call(new Operation.Poll(channel));
-    long poll = worker.send(new Operation.Poll(channel));
+    long poll = worker.send(new Operation.OrderedPoll(channel, true));
     producer.call(new Operation.CancelReservation(channel, reservation));
     assertThat(worker.results.get(poll)).isInstanceOf(Result.Taken.class);
   }
@@ -157,12 +188,15 @@ class ChannelOrderTest {
   }
 
   /** The poll may hold the lock of the call whose put clause has the reservation. */
-  @Test
-  void pollThatAnswersANoticeDoesNotWaitForAnAltsPut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollThatAnswersANoticeDoesNotWaitForAnAltsPut(boolean isNoticeUsedByAnotherPoll) {
     parkAltsPutOnFullChannel(1);
     assertThat(producer.call(new Operation.AwaitNotice(channel)))
         .isInstanceOf(Result.Notified.class);
-    worker.call(new Operation.Poll(channel));
-    assertThat(producer.call(new Operation.Poll(channel))).isEqualTo(WOULD_BLOCK);
+    (isNoticeUsedByAnotherPoll ? producer : worker).call(new Operation.Poll(channel));
+    long poll = producer.send(new Operation.Poll(channel));
+    fixture.settle();
+    assertThat(producer.results.get(poll)).isEqualTo(WOULD_BLOCK);
   }
 }

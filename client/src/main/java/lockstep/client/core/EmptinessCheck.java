@@ -33,7 +33,7 @@ final class EmptinessCheck extends RoutedCommand implements ResultHandler {
       finish(false);
       return;
     }
-    Operation poll = new Operation.Poll(channel, /* takesValue= */ false);
+    Operation poll = Poll.createOrderedPoll(session, channel, /* takesValue= */ false);
     session.channels.startInOrder(
         this, channel, () -> session.requests.submitInternal(poll, getDeadline(), this));
   }

@@ -176,7 +176,7 @@ final class ParkedTakes {
   /** Returns false if no clause can poll now. */
   private boolean tryStartPoll() {
     for (TakeClause clause = clauses.pollFirst(); clause != null; clause = clauses.pollFirst()) {
-      if (clause.tryPoll(clause::park, clause::park, this::releaseNotice)) {
+      if (clause.tryPoll(/* isOrdered= */ false, clause::park, clause::park, this::releaseNotice)) {
         return true;
       }
     }

@@ -7,6 +7,7 @@ import lockstep.client.session.ResultHandler;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
 import lockstep.protocol.Result;
+import lockstep.wire.FormatVersion;
 
 /**
  * A take that does not wait for a value. One that is unanswered at its timeout fails with an
@@ -15,13 +16,33 @@ import lockstep.protocol.Result;
 final class Poll extends RoutedCommand {
   private final CommandQueue commands;
   private final ObjectName channel;
+  private final boolean isOrdered;
   private final TakeHandler handler;
 
   Poll(CommandQueue commands, ObjectName channel, long timeoutNanos, TakeHandler handler) {
+    this(commands, channel, /* isOrdered= */ true, timeoutNanos, handler);
+  }
+
+  /** {@code isOrdered} makes it an {@link Operation.OrderedPoll}, where that exists. */
+  Poll(
+      CommandQueue commands,
+      ObjectName channel,
+      boolean isOrdered,
+      long timeoutNanos,
+      TakeHandler handler) {
     super(timeoutNanos);
+    this.isOrdered = isOrdered;
     this.commands = commands;
     this.channel = channel;
     this.handler = handler;
+  }
+
+  /** Only a plain channel has reservations, and they have positions only from version 5. */
+  static Operation createOrderedPoll(ShardSession session, ObjectName channel, boolean takesValue) {
+    return session.takers.clusterVersion.getAsInt() < FormatVersion.VERSION_5
+            || channel.isTopicName()
+        ? new Operation.Poll(channel, takesValue)
+        : new Operation.OrderedPoll(channel, takesValue);
   }
 
   @Override
@@ -32,7 +53,9 @@ final class Poll extends RoutedCommand {
 
   private void submit(ShardSession session) {
     session.requests.submitInternal(
-        new Operation.Poll(channel),
+        isOrdered
+            ? createOrderedPoll(session, channel, /* takesValue= */ true)
+            : new Operation.Poll(channel),
         getDeadline(),
         new ResultHandler() {
           @Override

@@ -69,8 +69,13 @@ final class TakeClause extends RemoteClause {
         });
   }
 
+  /** No clause has parked yet. Without an order, a clause that finds no value promises nothing. */
   private void startFirstPoll() {
-    tryPoll(this::startFirstPoll, selection::resume, () -> {});
+    tryPoll(
+        selection.mode != Selection.Mode.UNORDERED,
+        this::startFirstPoll,
+        selection::resume,
+        () -> {});
   }
 
   @Override
@@ -81,11 +86,12 @@ final class TakeClause extends RemoteClause {
   /**
    * Polls, unless the call has ended or is locked, and returns whether it does.
    *
+   * @param isOrdered whether to wait for put clauses; it must be false once the call has parked
    * @param retry runs when a locked call is unlocked
    * @param onNotReady runs if the clause does not win by the poll
    * @param onFailure runs first if the shard may not have applied the poll
    */
-  boolean tryPoll(Runnable retry, Runnable onNotReady, Runnable onFailure) {
+  boolean tryPoll(boolean isOrdered, Runnable retry, Runnable onNotReady, Runnable onFailure) {
     if (!selection.tryLock(this, retry)) {
       return false;
     } else if (!selection.isActive()) {
@@ -96,6 +102,7 @@ final class TakeClause extends RemoteClause {
         new Poll(
             commands,
             channel,
+            isOrdered,
             timeoutNanos,
             new TakeHandler() {
               @Override

@@ -167,6 +167,7 @@ final class Takers {
         && operation instanceof Operation.ChannelOperation other
         && !(other instanceof Operation.Settlement
             || other instanceof Operation.Poll
+            || other instanceof Operation.OrderedPoll
             || other instanceof Operation.AwaitNotice
             || other instanceof Operation.SetQueuedClauses
             || other instanceof Operation.ReduceNotices)) {
@@ -231,9 +232,7 @@ final class Takers {
   void giveBack(DeliveredValue delivery) {
     if (!delivery.id().isPromised()) {
       session.submitInternal(
-          new Operation.Nack(delivery.id(), /* isFailure= */ false),
-          ClientScheduler.NEVER,
-          ClientSession.IGNORING_HANDLER);
+          delivery.createReturn(), ClientScheduler.NEVER, ClientSession.IGNORING_HANDLER);
     }
   }
 

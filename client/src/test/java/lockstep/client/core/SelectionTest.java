@@ -102,6 +102,18 @@ class SelectionTest {
   }
 
   @Test
+  void onlyAPollBeforeTheCallParksWaitsForPutClauses() {
+    leader.send(new ServerMessage.ClusterVersion(FormatVersion.VERSION_5));
+    Operation orderedPoll = new Operation.OrderedPoll(EVENTS, true);
+    client.poll(EVENTS, TIMEOUT_NANOS, new RecordingHandler());
+    leader.reply(expectRequest(orderedPoll), EMPTY);
+    startCall(Mode.PRIORITY, createTake(EVENTS, handler));
+    leader.reply(expectRequest(orderedPoll), EMPTY);
+    leader.reply(expectRequest(AWAIT_NOTICE), NOTICE);
+    expectRequest(POLL);
+  }
+
+  @Test
   void defaultDoesNotWinIfALostShardMayHaveMadeAClauseReady() {
     startCall(Mode.DEFAULT, createTake(EVENTS, handler));
     leader.reply(expectRequest(POLL), new Result.ShardUnreachable(1));
@@ -260,8 +272,8 @@ class SelectionTest {
 
   @Test
   void shardLearnsTheCountOfClausesThatHaveNoRequest() {
-    leader.send(new ServerMessage.ClusterVersion(FormatVersion.VERSION_5));
     parkTake(handler);
+    leader.send(new ServerMessage.ClusterVersion(FormatVersion.VERSION_5));
     for (int count = 1; count < 1000; count++) {
       startCall(Mode.UNORDERED, createTake(EVENTS, handler));
     }

@@ -55,6 +55,7 @@ final class RequiredPermissions {
         Operation.SetWindow.class,
         Operation.ReduceDemand.class,
         Operation.Poll.class,
+        Operation.OrderedPoll.class,
         Operation.AwaitNotice.class,
         Operation.ReduceNotices.class,
         Operation.SetQueuedClauses.class,

@@ -83,6 +83,10 @@ public final class ChannelOperations implements ChannelListener {
 
   public void startOperation(
       LeaderSession session, long sequence, Operation.ChannelOperation operation) {
+    if (operation instanceof Operation.OrderedPoll poll) {
+      startOrderedPoll(session, sequence, poll);
+      return;
+    }
     List<PutKey> putKeys =
         operation.channel().isTopicName() ? topicBarrier.listAwaitedKeys(operation) : List.of();
     if (putKeys.isEmpty()) {
@@ -95,6 +99,29 @@ public final class ChannelOperations implements ChannelListener {
           putKeys.iterator(),
           () -> startAfterPuts(session, sequence, operation));
     }
+  }
+
+  private void startOrderedPoll(
+      LeaderSession session, long sequence, Operation.OrderedPoll orderedPoll) {
+    Operation.Poll poll = new Operation.Poll(orderedPoll.channel(), orderedPoll.takesValue());
+    Runnable resume =
+        () -> {
+          session.stopRequest(sequence);
+          startOperation(session, sequence, poll);
+        };
+    RunningRequest waiter = reservationWaits.deferOperation(session.getId(), orderedPoll, resume);
+    if (waiter == null) {
+      startOperation(session, sequence, poll);
+    } else {
+      deferRequest(session, sequence, poll, waiter);
+    }
+  }
+
+  private void deferRequest(
+      LeaderSession session, long sequence, Operation operation, RunningRequest waiter) {
+    gateway.deferRequest(session, sequence, waiter);
+    session.countRunningRequest(
+        sequence, RequestSizes.estimateBytes(operation), term.context.nanoTime());
   }
 
   private void startAfterPuts(
@@ -168,7 +195,7 @@ public final class ChannelOperations implements ChannelListener {
           channelChanges.deferOperation(
               session.getId(), operation, createRetry(session, sequence, operation));
     }
-    if (waiter == null && ReservationWaits.canDefer(operation)) {
+    if (waiter == null && ReservationWaits.isReservedPut(operation)) {
       waiter =
           reservationWaits.deferOperation(
               session.getId(),
@@ -181,9 +208,7 @@ public final class ChannelOperations implements ChannelListener {
     if (waiter == null) {
       applyOperation(session, sequence, operation);
     } else {
-      gateway.deferRequest(session, sequence, waiter);
-      session.countRunningRequest(
-          sequence, RequestSizes.estimateBytes(operation), term.context.nanoTime());
+      deferRequest(session, sequence, operation, waiter);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Defers the requests that must follow the value of a reservation in a {@link ReservationOrder}:
- * the puts in later reservations, and the polls that would find no value.
+ * the puts in later reservations, and the ordered polls that would find no value.
  */
 final class ReservationWaits {
   private final class Waiter extends RunningRequest {
@@ -32,7 +32,7 @@ final class ReservationWaits {
     Waiter(Channel channel, Operation operation, long number, Runnable task) {
       super(RequestSizes.estimateBytes(operation));
       this.channel = channel;
-      this.isPoll = operation instanceof Operation.Poll;
+      this.isPoll = operation instanceof Operation.OrderedPoll;
       this.number = number;
       this.task = task;
     }
@@ -85,9 +85,8 @@ final class ReservationWaits {
     this.channelTable = channelTable;
   }
 
-  /** Returns whether {@link #deferOperation} can defer {@code operation}. */
-  static boolean canDefer(Operation operation) {
-    return operation instanceof Operation.Poll || getReservationSequence(operation) != 0;
+  static boolean isReservedPut(Operation operation) {
+    return getReservationSequence(operation) != 0;
   }
 
   private static long getReservationSequence(Operation operation) {
@@ -116,11 +115,10 @@ final class ReservationWaits {
     return waiter;
   }
 
-  /** A poll for a notice holds the lock of its {@code alts!}, for which a put clause may wait. */
   private static @Nullable Long findAwaitedNumber(
       Channel channel, long sessionId, Operation operation) {
-    if (operation instanceof Operation.Poll) {
-      return channel.hasNotice(sessionId) ? null : channel.getLastParkedNumber();
+    if (operation instanceof Operation.OrderedPoll) {
+      return channel.getLastParkedNumber();
     }
     Long number = channel.reservationOrder.findNumber(sessionId, getReservationSequence(operation));
     return number == null ? null : number - 1;
