@@ -24,8 +24,8 @@ class UpgradeSimulationTest {
     SourceEdit bug =
         new SourceEdit(
             "shard.leader.LeaderDispatcher",
-            "term.context.getClusterVersion()",
-            Integer.toString(NextRelease.VERSION));
+            "raiseVersion(term.context.getClusterVersion()); term.timers",
+            "raiseVersion(" + NextRelease.VERSION + "); term.timers");
     assertThat(searchSeeds(bug)).contains("a shard has the new version before `upgrade finalize`");
   }
 
