@@ -21,9 +21,14 @@ public final class MemoryBudget {
      */
     STATE(0),
     /**
-     * The sessions and retained results of the shards that the server leads; part of the state.
-     * Requests wait while it is full. At twice its size, new sessions wait, and a call with a
-     * result of 4 KiB or more is refused.
+     * The sessions of the shards that the server leads, without their results; part of the state.
+     * New sessions wait while it is full. That of an absent client counts as its results do.
+     */
+    SESSIONS(8),
+    /**
+     * The retained results of the shards that the server leads; part of the state. Requests wait
+     * while it is full. At twice its size, new sessions wait, and a call with a result of 4 KiB or
+     * more is refused.
      */
     RESULTS(4),
     /**

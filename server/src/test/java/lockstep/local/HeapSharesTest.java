@@ -25,7 +25,12 @@ class HeapSharesTest {
       Arrays.stream(Use.values())
           .filter(
               use ->
-                  !List.of(Use.RESULTS, Use.ABSENT_RESULTS, Use.WATCH_HISTORY, Use.SOCKET_BUFFERS)
+                  !List.of(
+                          Use.SESSIONS,
+                          Use.RESULTS,
+                          Use.ABSENT_RESULTS,
+                          Use.WATCH_HISTORY,
+                          Use.SOCKET_BUFFERS)
                       .contains(use))
           .toList();
 

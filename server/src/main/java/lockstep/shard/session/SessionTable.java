@@ -118,14 +118,14 @@ public final class SessionTable {
     completeRequest(session, sequence, result);
   }
 
-  /** Returns the memory of the sessions and their retained results, in constant time. */
-  public long estimateSessionBytes() {
-    return totals.retainedBytes + (long) SESSION_OVERHEAD_BYTES * sessions.size();
+  /** Returns the memory of all sessions but {@code excludedCount}, without their results. */
+  public long estimateSessionBytes(int excludedCount) {
+    return (long) SESSION_OVERHEAD_BYTES * (sessions.size() - excludedCount);
   }
 
-  /** Returns the part of {@link #estimateSessionBytes} that {@code session} takes. */
-  public static long estimateBytes(Session session) {
-    return session.getRetainedBytes() + SESSION_OVERHEAD_BYTES;
+  /** Returns the memory of the retained results, in constant time. */
+  public long getRetainedBytes() {
+    return totals.retainedBytes;
   }
 
   public long countRetainedResults() {

@@ -15,7 +15,6 @@ import lockstep.shard.ClientEndpoint;
 import lockstep.shard.leader.term.LeaderMemory;
 import lockstep.shard.session.PendingRequest;
 import lockstep.shard.session.Session;
-import lockstep.shard.session.SessionTable;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of a session beyond its replicated state. */
@@ -51,6 +50,9 @@ public final class LeaderSession {
 
   /** The memory of this session that stays in that pool although its client is absent. */
   private long absentPoolBytes;
+
+  /** Whether the session is left out of the pool of sessions. */
+  private boolean isExempt;
 
   /** The requests and abandons that wait, in order, for capacity or a bundle. */
   public final WaitingMessages waitingMessages;
@@ -194,7 +196,7 @@ public final class LeaderSession {
    * other client until it returns or expires, provided that the state has room.
    */
   void setAbsent(boolean isAbsent, @Nullable ResourcePressure pressure) {
-    long absentBytes = isAbsent ? SessionTable.estimateBytes(session) : 0;
+    long absentBytes = isAbsent ? session.getRetainedBytes() : 0;
     boolean isStateFull =
         pressure != null
             && (pressure.isCritical() || pressure.resource() == ResourcePressure.Resource.HEAP);
@@ -202,5 +204,9 @@ public final class LeaderSession {
     memory.countAbsentBytes(bytes - exemptBytes, absentBytes - bytes - absentPoolBytes);
     exemptBytes = bytes;
     absentPoolBytes = absentBytes - bytes;
+    if (isExempt != (isAbsent && (isExempt || !isStateFull))) {
+      isExempt = !isExempt;
+      memory.countExemptSessions(isExempt ? 1 : -1);
+    }
   }
 }

@@ -200,8 +200,8 @@ public final class SessionGateway {
   }
 
   private @Nullable String findSessionRefusal(String host) {
-    if (term.memory.isOvercommitted()) {
-      return term.memory.describeOvercommit() + "; close unused clients, or enlarge the heap";
+    if (!term.memory.hasRoomForSession()) {
+      return term.memory.describeSessionMemory() + "; close unused clients, or enlarge the heap";
     }
     boolean isShardFull = sessions.size() >= MAX_SESSIONS;
     if (!isShardFull && sessionCountsByHost.getOrDefault(host, 0) < MAX_SESSIONS_PER_HOST) {

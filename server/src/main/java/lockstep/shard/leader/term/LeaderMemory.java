@@ -43,6 +43,7 @@ public final class LeaderMemory {
   public final MemoryAccount watchEvents;
   public final MemoryAccount cuts;
   public final WindowPool.Account windows;
+  private final MemoryAccount sessions;
   private final MemoryAccount results;
   private final MemoryAccount absentResults;
   private final MemoryAccount watchHistory;
@@ -54,8 +55,10 @@ public final class LeaderMemory {
   private final WatchTable watchTable;
   private final ObjectTable objectTable;
 
-  /** The memory of absent clients' sessions that is left out of the pool of results. */
+  /** The memory of absent clients' results that is left out of the pool of results. */
   private long exemptBytes;
+
+  private int exemptSessionCount;
 
   LeaderMemory(
       MemoryBudget budget,
@@ -74,6 +77,7 @@ public final class LeaderMemory {
     watchEvents = budget.openAccount(Use.WATCH_EVENTS);
     cuts = budget.openAccount(Use.SNAPSHOTS);
     windows = budget.getWindowPool().openAccount();
+    sessions = budget.openAccount(Use.SESSIONS);
     results = budget.openAccount(Use.RESULTS);
     absentResults = budget.openAccount(Use.ABSENT_RESULTS);
     watchHistory = budget.openAccount(Use.WATCH_HISTORY);
@@ -84,8 +88,8 @@ public final class LeaderMemory {
   void measureState() {
     // The pool counts whole granules, and an unchanged size costs no atomic operation.
     results.setBytes(
-        Math.max(0, sessionTable.estimateSessionBytes() - exemptBytes)
-            & -MemoryAccount.GRANULE_BYTES);
+        Math.max(0, sessionTable.getRetainedBytes() - exemptBytes) & -MemoryAccount.GRANULE_BYTES);
+    sessions.setBytes(Math.max(0, sessionTable.estimateSessionBytes(exemptSessionCount)));
     watchHistory.setBytes(watchTable.estimateHistoryBytes());
   }
 
@@ -96,6 +100,7 @@ public final class LeaderMemory {
             grantedValues,
             watchEvents,
             cuts,
+            sessions,
             results,
             absentResults,
             watchHistory)
@@ -185,7 +190,7 @@ public final class LeaderMemory {
   }
 
   /**
-   * Adds to the memory of absent clients' sessions: {@code addedExemptBytes} count only as state,
+   * Adds to the memory of absent clients' results: {@code addedExemptBytes} count only as state,
    * and {@code addedPoolBytes} stay in the pool of results.
    */
   public void countAbsentBytes(long addedExemptBytes, long addedPoolBytes) {
@@ -196,11 +201,28 @@ public final class LeaderMemory {
     }
   }
 
+  /** Adds to the number of absent clients' sessions that count only as state. */
+  public void countExemptSessions(int addedCount) {
+    exemptSessionCount += addedCount;
+    measureState();
+  }
+
+  public boolean hasRoomForSession() {
+    return !sessions.getPool().isExhausted() && !isOvercommitted();
+  }
+
+  public String describeSessionMemory() {
+    return describeOvercommit()
+        + ", and "
+        + (sessions.getPool().getUsedBytes() >> 20)
+        + " MiB of sessions";
+  }
+
   /**
    * Returns whether results take twice their limit. Waiting cannot prevent that, because the size
    * of a result is unknown when its request is admitted.
    */
-  public boolean isOvercommitted() {
+  private boolean isOvercommitted() {
     return results.getPool().getUsedBytes() >= 2 * results.getPool().getLimitBytes();
   }
 
@@ -223,11 +245,11 @@ public final class LeaderMemory {
                 + " bytes; return smaller values, have fewer calls in flight, or enlarge the heap");
   }
 
-  public String describeOvercommit() {
+  private String describeOvercommit() {
     return "the leader of shard "
         + shard
         + " holds "
         + (results.getPool().getUsedBytes() >> 20)
-        + " MiB of sessions and of results that clients have not confirmed";
+        + " MiB of results that clients have not confirmed";
   }
 }
