@@ -9,6 +9,7 @@ A node publishes its limit. Each leader near a limit publishes an *offer*: its s
 only if the recent offers exceed the limit even without all their older segments. An offer from before a deletion lists what was deleted, so repeating it deletes nothing more.
 A missing offer counts as an empty shard, which can only delete less. Quotas use the same offers.
 A shard that has had no majority for 4 s counts toward a node's limit with the size of that node's own replica, which is a current measurement.
+A quota has only that shard's last report, and behind a partition the shard can have shrunk. So it evicts nothing for it, and counts the values that it would evict as free room.
 
 | Option | Verdict |
 |---|---|
@@ -30,7 +31,6 @@ A shard that has had no majority for 4 s counts toward a node's limit with the s
 
 - A segment goes whole, with up to 16 MiB. If the budget is below that for each partition, new values go with the old ones.
 - A server that replaces another under the same node id gets all its replicas, whatever its budget. Other data on a server's disk, such as a backup, also shrinks the budget.
-- A quota refuses puts by the last report of a lost shard, and evicts nothing for it: behind a partition that shard can have shrunk. So one with over an eighth of the quota can stop puts.
 - Two wrong clocks of three, even within one ping of each other, decide the time.
 
 ## The check

@@ -8,6 +8,6 @@
 
 **Fix.** The estimate only makes the leaders exchange their measurements, directly and with a maximum age. They delete the oldest excess over 7/8, as for the disk budget. See [the design](../early-deletion.md).
 
-**Cost.** A shard without a leader counts as empty, so the quota can fill and refuse writes meanwhile. A measurement of channels is still up to 20 µs old for each channel of the shard.
+**Cost.** A shard without a leader [counts as empty](k741-lost-shard-stops-eviction.md). A measurement of channels is still up to 20 µs old for each channel of the shard.
 
 **Test.** The three cases of `QuotaEvictionTest` failed without the fix.

@@ -6,8 +6,8 @@
 
 **Cause.** A shard without a leader sends no offer, and counted as empty. Its surviving replica still filled the node's budget.
 
-**Fix.** After 4 s without a live majority, `TopicReports` subtracts the size of that replica from the node's limit. It also removes the shard from the limit, so that the first offer after its return cannot count twice. A quota has no such measurement, and [still refuses](../early-deletion.md#what-remains).
+**Fix.** After 4 s without a live majority, `TopicReports` subtracts the size of that replica from the node's limit. It also removes the shard from the limit, so that the first offer after its return cannot count twice. A quota, which refused 301 of 500 puts, has no such measurement. It admits writes against the values that it would evict, up to the unmeasured usage.
 
-**Cost.** During such an outage, healthy shards lose values that are newer than those of the lost shard.
+**Cost.** During such an outage, healthy shards lose values that are newer than those of the lost shard, and acknowledged values can exceed a quota by its share.
 
-**Test.** `LostShardEvictionTest` failed without the fix. `QuotaEvictionTest.evictionContinuesBesideALostShard` is expected to fail.
+**Test.** `LostShardEvictionTest` and `QuotaEvictionTest.putsContinueBesideALostShard` failed without the fix.

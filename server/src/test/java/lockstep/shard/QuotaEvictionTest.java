@@ -16,10 +16,12 @@ import lockstep.protocol.TopicSettings;
 import lockstep.shard.access.AccessPolicy;
 import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quota evicts the values of topics only by its measured usage. */
 class QuotaEvictionTest {
@@ -54,18 +56,27 @@ class QuotaEvictionTest {
               name.listPartitions().get(0), new TopicRequest.CreatePartition(settings)));
     }
 
+    @Nullable Result putValue() {
+      long put = client.put(TopicName.createKeyName(name.toObjectName(), 1), VALUE, 0, null);
+      fixture.advanceTime(Duration.ofMillis(100));
+      return client.results.get(put);
+    }
+
     void putValues(int count) {
       for (int index = 0; index < count; index++) {
-        long put = client.put(TopicName.createKeyName(name.toObjectName(), 1), VALUE, 0, null);
-        fixture.advanceTime(Duration.ofMillis(100));
-        assertThat(client.results.get(put)).isEqualTo(new Result.Done());
+        assertThat(putValue()).isEqualTo(new Result.Done());
       }
+    }
+
+    ObjectName subscribe(String subscription, long startMillis) {
+      ObjectName feed = name.toSubscription(subscription).listFeeds().get(0);
+      client.call(new Operation.UseTopic(feed, new TopicRequest.Subscribe(startMillis)));
+      return feed;
     }
 
     int countValues() {
       fixture.advanceTime(Duration.ofSeconds(2));
-      ObjectName feed = name.toSubscription("counter").listFeeds().get(0);
-      client.call(new Operation.UseTopic(feed, new TopicRequest.Subscribe(TopicRequest.EARLIEST)));
+      ObjectName feed = subscribe("counter", TopicRequest.EARLIEST);
       return ((Result.Statistics) client.call(new Operation.GetStatistics(feed)))
           .statistics()
           .bufferedCount();
@@ -123,18 +134,36 @@ class QuotaEvictionTest {
     assertThat(topic.countValues()).isEqualTo(70);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void putsContinueBesideALostShard(int lostShard) {
+    Topic topic = createTopicBesideLostShard(lostShard);
+    topic.putValues(150);
+
+    assertThat(topic.countValues()).isBetween(83, 88);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a quota refuses puts while a shard with over an eighth of it has no leader",
-      withExceptions = AssertionError.class)
-  void evictionContinuesBesideALostShard() {
-    new Topic(2).putValues(30);
+  void unacknowledgedValuesGetNoCreditBesideALostShard() {
+    Topic topic = createTopicBesideLostShard(2);
+    topic.putValues(10);
+    topic.subscribe("stopped", TopicRequest.LATEST);
+    int acceptedCount = 0;
+    while (acceptedCount < 100 && topic.putValue() instanceof Result.Done) {
+      acceptedCount++;
+    }
+
+    assertThat(acceptedCount).isBetween(65, 71);
+  }
+
+  /** {@code lostShard} has 30% of the quota. */
+  private Topic createTopicBesideLostShard(int lostShard) {
+    new Topic(lostShard).putValues(30);
     Topic topic = new Topic(1);
     fixture.advanceTime(Duration.ofSeconds(1));
-    fixture.shards.get(2).isDown = true;
+    fixture.shards.get(lostShard).isDown = true;
     fixture.advanceTime(Duration.ofSeconds(10));
-
-    topic.putValues(100);
+    return topic;
   }
 
   @Test

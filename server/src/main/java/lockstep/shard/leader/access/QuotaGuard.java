@@ -48,10 +48,15 @@ public final class QuotaGuard {
    * This shard's part of a quota that has little room by the estimate.
    *
    * @param evictionBytes the usage above which topics delete their acknowledged values
+   * @param estimatedBytes the usage of all shards by which writes are refused
    * @param otherBytes the last measurement without {@code partitions}
    */
   public record FillingQuota(
-      String prefix, long evictionBytes, long otherBytes, List<Partition> partitions) {}
+      String prefix,
+      long evictionBytes,
+      long estimatedBytes,
+      long otherBytes,
+      List<Partition> partitions) {}
 
   private final AccessTable table;
   private final Creations creations;
@@ -65,6 +70,7 @@ public final class QuotaGuard {
   /** The growth of the request that is being checked, at {@link #pendingIndexes}. */
   private long[] pendingBytes = {};
 
+  private Map<String, Long> creditsByPrefix = Map.of();
   private boolean isChecking;
 
   public QuotaGuard(AccessTable table, Creations creations) {
@@ -193,6 +199,7 @@ public final class QuotaGuard {
             new FillingQuota(
                 quotas.get(index).prefix(),
                 maxBytes - maxBytes / NEARLY_FULL_DIVISOR,
+                maxBytes - estimateFreeBytes(index),
                 localBytesWithoutTopics[index],
                 new ArrayList<>()));
       }
@@ -211,6 +218,11 @@ public final class QuotaGuard {
       }
     }
     return List.copyOf(quotasByIndex.values());
+  }
+
+  /** Sets the bytes by which writes may exceed each quota, for values that await their eviction. */
+  public void setCredits(Map<String, Long> byteCountsByPrefix) {
+    creditsByPrefix = byteCountsByPrefix;
   }
 
   /** Admits the growth of {@code operation}, or returns why a quota refuses it. */
@@ -298,6 +310,7 @@ public final class QuotaGuard {
     long growthBytes = pendingBytes[index];
     long freeBytes = estimateFreeBytes(index);
     if (growthBytes <= Math.max(freeBytes, 0)
+        || growthBytes <= freeBytes + creditsByPrefix.getOrDefault(quota.prefix(), 0L)
         || (growthBytes <= allowanceBytes && -freeBytes <= quota.maxBytes() / OVERDRAFT_DIVISOR)) {
       return null;
     }

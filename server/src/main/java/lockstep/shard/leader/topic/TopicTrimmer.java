@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import lockstep.memory.EvictionOffer;
 import lockstep.memory.EvictionTable;
 import lockstep.shard.TopicContext;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the recent offers would exceed the limit even without all the older values in them. So the oldest
  * values of all shards go, and no more than the excess. A shard without a recent offer counts as
  * empty. An estimate decides only whether to publish.
+ *
+ * <p>A quota's estimate includes the last report of a shard without a leader, which is too old to
+ * evict by. The values that it would evict count as free room instead, until that shard returns.
  */
 final class TopicTrimmer {
   private final Term term;
@@ -47,6 +51,7 @@ final class TopicTrimmer {
     Round round = new Round(context);
     round.checkDiskLimits();
     term.quotas.listFillingQuotas().forEach(round::checkQuota);
+    term.quotas.setCredits(round.creditsByPrefix);
     round.evictions.setOwnOffers(term.shard, round.ownOffers, term.context.nanoTime());
     round.offsetsByPartition.forEach(this::trimPartition);
   }
@@ -63,6 +68,7 @@ final class TopicTrimmer {
     final EvictionTable evictions;
     final long nowMillis;
     final List<EvictionOffer> ownOffers = new ArrayList<>();
+    final Map<String, Long> creditsByPrefix = new HashMap<>();
     final Map<Partition, Long> offsetsByPartition = new LinkedHashMap<>();
     final Map<Partition, List<Evictable>> evictablesByPartition = new HashMap<>();
 
@@ -95,6 +101,10 @@ final class TopicTrimmer {
           || usage.otherOffers().stream().anyMatch(offer -> !offer.batches().isEmpty())) {
         publishUsage(usage);
         evictExcess(usage, quota.evictionBytes(), shard -> true);
+        if (!IntStream.range(0, term.shardMap.shardCount())
+            .allMatch(shard -> shard == term.shard || term.context.isShardReachable(shard))) {
+          creditsByPrefix.put(quota.prefix(), usage.computeCreditBytes(quota.estimatedBytes()));
+        }
       }
     }
 
@@ -159,6 +169,17 @@ final class TopicTrimmer {
       List<Evictable> evictables,
       ToLongFunction<Evictable> getBytes,
       List<EvictionOffer> otherOffers) {
+    /** Returns the part of {@code estimatedBytes} that no offer has, and evictions could free. */
+    long computeCreditBytes(long estimatedBytes) {
+      long unmeasuredBytes = estimatedBytes - usedBytes;
+      long evictableBytes = evictables.stream().mapToLong(getBytes).sum();
+      for (EvictionOffer offer : otherOffers) {
+        unmeasuredBytes -= offer.usedBytes();
+        evictableBytes += offer.batches().stream().mapToLong(EvictionOffer.Batch::byteCount).sum();
+      }
+      return Math.max(0, Math.min(unmeasuredBytes, evictableBytes));
+    }
+
     List<EvictionOffer.Batch> listBatches() {
       return evictables.stream()
           .map(
