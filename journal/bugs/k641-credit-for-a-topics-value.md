@@ -11,5 +11,5 @@ because `GrowthCheck` credited the acknowledgement with the value's size, althou
 
 `AcknowledgementCreditTest` and `UnloadedReplicaTest` failed without the fix.
 
-Costs: in a shortage, a handler of a subscription can add only 256 bytes per acknowledgement, so its dead letters wait too. A server that may unload nothing,
-as with one replica per shard, keeps its state above the ceiling. A load at a start still skips what does not fit, whatever the peers have loaded.
+Costs: in a shortage, a handler of a subscription can add only 256 bytes per acknowledgement, so its dead letters wait too. A server that may unload nothing
+keeps its state above the ceiling. With one or two replicas per shard that would be every server, so those still unload a shard to keep their others (`StateCeilingTest` showed that). A load at a start still skips what does not fit, whatever the peers have loaded.

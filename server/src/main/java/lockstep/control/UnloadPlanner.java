@@ -15,8 +15,9 @@ import lockstep.environment.ResourceLimits;
 import lockstep.raft.Member;
 
 /**
- * Selects the replicas that a node unloads when its state exceeds its ceiling. Each shard keeps a
- * loaded majority, which can commit the deletions that end the excess.
+ * Selects the replicas that a node unloads when its state exceeds its ceiling. Each shard with
+ * three or more replicas keeps a loaded majority, which can commit the deletions that end the
+ * excess.
  *
  * <p>The voters of a shard grow together, so they reach their ceilings together, and cannot wait
  * for each other's reports. Each shard therefore has a fixed order of its voters. A node counts the
@@ -96,6 +97,9 @@ final class UnloadPlanner {
             .toList();
     if (!voterIds.contains(nodeId)) {
       return true;
+    } else if (replicaCount / 2 + 1 == replicaCount) {
+      // No shard can spare a voter, and an exit would stop this one and all the others.
+      return capacity.replicas().size() > 1;
     }
     // A node that alone lacks heap would exit rather than replace a voter that is down.
     boolean hasCriticalPeer = voterIds.stream().anyMatch(criticalNodeIds::contains);

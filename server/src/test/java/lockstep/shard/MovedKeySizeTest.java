@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MovedKeySizeTest {
   private static final int POOL = 0;
   private static final int HOME = 1;
-  private static final int OTHER = 2;
   private static final int LARGE_BYTES = 1_000_000;
   private static final String LARGE_VALUE = "x".repeat(LARGE_BYTES);
 
