@@ -21,8 +21,20 @@ public record Route(
     long otherRecoveryId = Epochs.getRecoveryId(other.membership.nextReplicaId());
     if (recoveryId != otherRecoveryId) {
       return recoveryId > otherRecoveryId;
+    } else if (predatesGrowth(other) || other.predatesGrowth(this)) {
+      return other.predatesGrowth(this);
     }
     return term > other.term || (term == other.term && version > other.version);
+  }
+
+  /**
+   * Returns whether this route's sole member has added others in {@code other}. It elects itself,
+   * so after a rollback of its disk it can announce the earlier membership with a higher term.
+   */
+  private boolean predatesGrowth(Route other) {
+    return membership.members().size() == 1
+        && membership.nextReplicaId() < other.membership.nextReplicaId()
+        && Epochs.getTermSkipId(term) == Epochs.getTermSkipId(other.term);
   }
 
   public Lineage getLineage() {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import lockstep.admin.client.ClusterStatus;
 import lockstep.admin.client.Polling;
+import lockstep.handle.LockstepException;
 import lockstep.recovery.BackupFile;
 import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 has writes that node 2 missed and that a rollback takes from node 1. It starts last. */
 @Timeout(180)
@@ -236,6 +238,46 @@ class RolledBackDiskTest {
       forceLeader(cluster);
       cluster.awaitHealthy();
       assertThat(readCounters(cluster)).isEqualTo(List.of((long) WRITE_COUNT));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a disk that is rolled back to when its server was the only node serves that state",
+      withExceptions = AssertionError.class)
+  void onlyNodeThatIsRolledBackServesNoStateFromBeforeTheClusterGrew() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(options -> options.setNodeCount(1).setShardCount(1))) {
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("create-counters!", 3);
+      }
+      // The methods that roll a disk back act on node 1, so it replaces node 0.
+      cluster.addServer();
+      cluster.awaitHealthy();
+      runCommand("node", "remove", 0, "--servers", cluster.getServerList()).requireOutput();
+      cluster.kill(0);
+      cluster.kill(1);
+      Map<Path, byte[]> contents = captureFiles(cluster);
+      cluster.restart(1);
+      cluster.addServer();
+      cluster.addServer();
+      cluster.awaitHealthy();
+      try (SampleClient client = new SampleClient(cluster)) {
+        client.call("increment-counters!");
+      }
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.kill(nodeId);
+      }
+      restoreFiles(cluster, contents);
+      cluster.restart(1);
+
+      Object outcome;
+      try {
+        outcome = readCounters(cluster);
+      } catch (LockstepException refusal) {
+        outcome = refusal;
+      }
+      assertThat(outcome).isNotEqualTo(List.of(0L));
     }
   }
 
