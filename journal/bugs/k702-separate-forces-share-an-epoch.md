@@ -16,3 +16,4 @@ The leader skips terms, so the next one restarts all links. The message needs ve
 
 **What remains.** Transactions in the moments before that election can still be partial, and nothing detects the case if no replica of the replaced history returns.
 A complete fix stores the other shard's group in each link, and sends it with each batch.
+`SeparateForcesTest.transactionsCommitIfOnlyTheForcedHistoriesMeet` is expected to fail. It passes if neither side commits a transaction during the partition.

@@ -6,51 +6,98 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import lockstep.admin.client.ClusterAdmin;
+import lockstep.admin.client.ShardAdmin;
 import lockstep.shard.ShardOptions;
 import lockstep.simulation.cluster.SimulatedCluster;
 import lockstep.simulation.cluster.SimulatedServer;
 import lockstep.simulation.workload.ScriptedNodes.Client;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two groups of servers each force the shards of which the other group has the majority. */
 class SeparateForcesTest {
-  private final ScriptedNodes nodes =
-      new ScriptedNodes(
-          4,
-          3,
-          4,
-          Duration.ofHours(1),
-          SimulatedCluster.DEFAULT_HEAP_BYTES,
-          ShardOptions.DEFAULTS,
-          /* isChecked= */ false);
-  private final List<SimulatedServer> servers = nodes.cluster.getServers();
+  private static ScriptedNodes createNodes(int nodeCount, int shardCount) {
+    return new ScriptedNodes(
+        nodeCount,
+        3,
+        shardCount,
+        Duration.ofHours(1),
+        SimulatedCluster.DEFAULT_HEAP_BYTES,
+        ShardOptions.DEFAULTS,
+        /* isChecked= */ false);
+  }
 
   @ParameterizedTest
   @CsvSource({"2, 6", "6, 2"})
   void transactionsCommitOnceTheGroupsHaveMet(int firstCount, int secondCount) throws IOException {
-    nodes.upgradeCluster();
-    commitTransactions("before/", 1);
-    List<Runnable> reconnections =
-        servers.subList(0, 2).stream()
-            .map(server -> nodes.separate(server.getHost(), servers.subList(2, 4)))
-            .toList();
-    for (int side = 0; side < 2; side++) {
-      List<SimulatedServer> others = servers.subList(2 - 2 * side, 4 - 2 * side);
-      // The command and the clients must not reach the other side.
-      others.forEach(server -> server.getProcess().pause());
-      nodes.runForce();
-      commitTransactions("side" + side + "/", side == 0 ? firstCount : secondCount);
-      others.forEach(server -> server.getProcess().resume());
-    }
-    reconnections.forEach(Runnable::run);
+    ScriptedNodes nodes = createNodes(4, 4);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    forceBothSides(nodes, servers.subList(0, 2), servers.subList(2, 4), firstCount, secondCount)
+        .forEach(Runnable::run);
     nodes.scheduler.runFor(10 * SECOND);
     nodes.awaitHealthy();
 
-    commitTransactions("after/", 20);
+    commitTransactions(nodes, "after/", 20);
   }
 
-  private void commitTransactions(String prefix, int count) {
+  /** Nodes 4 and 5 lead the forced histories, and have no replica of the replaced ones. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "transactions are stuck or partial until a replica of a replaced history reaches its leader",
+      withExceptions = AssertionError.class)
+  void transactionsCommitIfOnlyTheForcedHistoriesMeet() throws IOException {
+    ScriptedNodes nodes = createNodes(6, 2);
+    List<SimulatedServer> servers = nodes.cluster.getServers();
+    List<SimulatedServer> firstSide = Stream.of(0, 1, 4).map(servers::get).toList();
+    List<SimulatedServer> secondSide = Stream.of(2, 3, 5).map(servers::get).toList();
+    List<Runnable> reconnections = forceBothSides(nodes, firstSide, secondSide, 2, 6);
+    try (ClusterAdmin admin = nodes.startAdmin()) {
+      new ShardAdmin(admin).moveLeader(0, 5);
+      new ShardAdmin(admin).moveLeader(1, 4);
+    }
+    reconnections.get(reconnections.size() - 1).run();
+    nodes.scheduler.runFor(5 * SECOND);
+
+    commitTransactions(nodes, "after/", 20);
+  }
+
+  /**
+   * Forces each side, and commits its count of transactions. Returns what reconnects each pair of
+   * servers, in the order of the two lists.
+   */
+  private static List<Runnable> forceBothSides(
+      ScriptedNodes nodes,
+      List<SimulatedServer> firstSide,
+      List<SimulatedServer> secondSide,
+      int firstCount,
+      int secondCount)
+      throws IOException {
+    nodes.upgradeCluster();
+    commitTransactions(nodes, "before/", 1);
+    List<Runnable> reconnections =
+        firstSide.stream()
+            .flatMap(
+                first ->
+                    secondSide.stream()
+                        .map(second -> nodes.separate(first.getHost(), List.of(second))))
+            .toList();
+    for (int side = 0; side < 2; side++) {
+      List<SimulatedServer> others = side == 0 ? secondSide : firstSide;
+      // The command and the clients must not reach the other side.
+      others.forEach(server -> server.getProcess().pause());
+      nodes.runForce();
+      commitTransactions(nodes, "side" + side + "/", side == 0 ? firstCount : secondCount);
+      others.forEach(server -> server.getProcess().resume());
+    }
+    return reconnections;
+  }
+
+  private static void commitTransactions(ScriptedNodes nodes, String prefix, int count) {
     Client client = nodes.connectClient();
     for (int expected = 1; expected <= count; expected++) {
       // The names decide which shard coordinates, and so which links carry the commits.
@@ -60,6 +107,6 @@ class SeparateForcesTest {
       }
     }
     nodes.scheduler.runFor(SECOND);
-    nodes.separate(client.host, servers);
+    nodes.separate(client.host, nodes.cluster.getServers());
   }
 }
