@@ -9,4 +9,4 @@ limited, so 50 clients with 16 MB each stopped a server. A waiting watch was adm
 All cases of `DeferredRequestMemoryTest` failed without the fix.
 
 Costs: one read of the pool's counter per channel operation. While the pool is full, the later requests of that client on that shard wait behind such a put.
-Puts that wait for an earlier reservation are not delayed, because they can depend on each other's clients. The channel's buffer bounds their number.
+Puts that wait for an earlier reservation are [refused instead](k774-reserved-puts-exhaust-the-heap.md).

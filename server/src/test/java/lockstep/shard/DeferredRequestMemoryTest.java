@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import lockstep.memory.MemoryBudget;
 import lockstep.memory.MemoryBudget.Use;
+import lockstep.memory.ResourcePressure;
 import lockstep.protocol.ChannelBuffer;
 import lockstep.protocol.ObjectName;
 import lockstep.protocol.Operation;
@@ -14,6 +15,7 @@ import lockstep.protocol.Result;
 import lockstep.protocol.TopicName;
 import lockstep.protocol.TopicRequest;
 import lockstep.protocol.TopicSettings;
+import lockstep.wire.FormatVersion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +136,48 @@ class DeferredRequestMemoryTest {
     assertThat(producer.call(new Operation.Offer(otherChannel, new byte[VALUE_BYTES])))
         .isEqualTo(new Result.Done());
     checkAllRequestsSucceed(clients);
+  }
+
+  /** Lets a put clause of each client wait on a full channel, and then makes room for all. */
+  private void grantReservations(ObjectName channel, List<TestClient> clients) {
+    TestClient worker = fixture.connect(0);
+    ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, CLIENT_COUNT);
+    worker.call(new Operation.CreateChannel(channel, buffer));
+    clients.forEach(client -> worker.put(channel, "old"));
+    clients.forEach(client -> client.call(new Operation.Reserve(channel, true)));
+    worker.demand(channel, CLIENT_COUNT);
+  }
+
+  private static Result putReservedValue(ObjectName channel, TestClient client) {
+    return client.call(
+        new Operation.PutReserved(channel, client.lastSequence, new byte[VALUE_BYTES]));
+  }
+
+  @Test
+  void putsThatWaitForAnEarlierReservationAreRefusedBeyondThePool() {
+    fixture.clusterVersion = FormatVersion.VERSION_5;
+    ObjectName channel = fixture.createName("tasks", 0);
+    List<TestClient> clients = connectClients(0);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    grantReservations(channel, clients);
+    clients.subList(1, CLIENT_COUNT).forEach(client -> putReservedValue(channel, client));
+    assertThat(getUsedBytes(Use.REQUESTS)).isBetween(POOL_BYTES / 2, POOL_BYTES + VALUE_BYTES);
+
+    assertThat(putReservedValue(channel, clients.get(0))).isEqualTo(new Result.Done());
+    assertThat(clients)
+        .extracting(client -> client.results.get(client.lastSequence))
+        .allMatch(result -> result instanceof Result.Done || result.isRefusal());
+  }
+
+  @Test
+  void reservationAdmitsItsPutUntilTheShortageIsCritical() {
+    ObjectName channel = fixture.createName("tasks", 0);
+    List<TestClient> clients = connectClients(0);
+    grantReservations(channel, clients);
+    fixture.pressures.put(0, new ResourcePressure(1, ResourcePressure.Resource.HEAP, false));
+    assertThat(putReservedValue(channel, clients.get(0))).isEqualTo(new Result.Done());
+    fixture.pressures.put(0, new ResourcePressure(1, ResourcePressure.Resource.HEAP, true));
+    assertThat(putReservedValue(channel, clients.get(1))).matches(Result::isRefusal);
   }
 
   @Test

@@ -152,8 +152,10 @@ final class OperationChecks {
     if (pressure == null) {
       return null;
     }
+    // A reservation has no size, so its exemption must end at some level.
     boolean addsData =
-        (operation.isPut() && !(operation instanceof Operation.PutReserved))
+        (operation.isPut()
+                && (pressure.isCritical() || !(operation instanceof Operation.PutReserved)))
             || operation instanceof Operation.Offer
             || operation instanceof Operation.Reserve
             || (operation instanceof Operation.Watch

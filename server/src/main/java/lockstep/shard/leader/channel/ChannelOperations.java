@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * its result, and sends the clients what their channels emit.
  */
 public final class ChannelOperations implements ChannelListener {
+  /** The client then cancels its reservation, and sends an ordinary put. */
+  private static final Result RESERVED_PUT_REFUSAL =
+      Result.Failed.createShortage(
+          "the leader has no memory for a put that waits for an earlier reservation");
+
   private final Term term;
   private final ChannelTable channelTable;
   private final ClaimTable claimTable;
@@ -204,12 +209,23 @@ public final class ChannelOperations implements ChannelListener {
                 session.stopRequest(sequence);
                 applyOperation(session, sequence, operation);
               });
+      if (waiter != null && !hasRoomToDefer(session, operation)) {
+        // Waiting for memory could block the put that this one waits for. The result stops waiter.
+        gateway.deferRequest(session, sequence, waiter);
+        term.rejectRequest(session.getId(), sequence, RESERVED_PUT_REFUSAL);
+        return;
+      }
     }
     if (waiter == null) {
       applyOperation(session, sequence, operation);
     } else {
       deferRequest(session, sequence, operation, waiter);
     }
+  }
+
+  private boolean hasRoomToDefer(LeaderSession session, Operation operation) {
+    return !term.memory.exceedsRequestQuota(session.getRunningHeapBytes())
+        && term.memory.hasRoomForRequest(operation.getPayloadBytes());
   }
 
   /** A change waits for claims or for its coordinator, and a poll for values that are in a file. */
