@@ -19,6 +19,7 @@ import lockstep.shard.topic.TopicLayout;
 import lockstep.time.Timeouts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server leads all shards of a topic. Its pool of windows fits ten large values. */
 class WindowPoolTest {
@@ -178,6 +179,20 @@ class WindowPoolTest {
     settle();
     acknowledgeAll(20 * MAX_VALUE_COUNT);
     assertThat(acknowledgedValues).hasSize(feeds.size() * putCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a put fills the window of each subscription with a taker, whatever the pool has left",
+      withExceptions = AssertionError.class)
+  void putsFillNoWindowsBeyondThePool() {
+    int valueBytes = VALUE_BYTES / 2;
+    subscribeAll().forEach(feed -> getClient(feed).demand(feed, 1));
+    putOnEachPartition(valueBytes);
+    runChecks();
+
+    assertThat(countWindowValues() * valueBytes).isLessThan(2L * MAX_VALUE_COUNT * VALUE_BYTES);
   }
 
   @Test
