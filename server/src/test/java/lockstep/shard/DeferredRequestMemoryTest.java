@@ -42,20 +42,6 @@ class DeferredRequestMemoryTest {
     return Stream.generate(() -> fixture.connect(shard)).limit(CLIENT_COUNT).toList();
   }
 
-  /** Starts a transaction of the other shard, which keeps its grant to put on {@code target}. */
-  private void holdPutGrant(ObjectName target, int shard) {
-    ObjectName key = fixture.createName("key", 1 - shard);
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
-    fixture
-        .connect(1 - shard)
-        .transact(
-            List.of(key),
-            List.of(),
-            List.of(target),
-            run -> run.append(key, "a") + run.put(target, "first"));
-    fixture.settle();
-  }
-
   /** Starts a transaction of shard 1, which keeps its grant to write {@code key} of shard 0. */
   private void holdWriteGrant(ObjectName key, String value) {
     ObjectName otherKey = fixture.createName("other", 1);
@@ -108,7 +94,7 @@ class DeferredRequestMemoryTest {
         .call(
             new Operation.UseTopic(
                 topic.listPartitions().get(0), new TopicRequest.CreatePartition(settings)));
-    holdPutGrant(target, shard);
+    fixture.holdPutGrant(target, shard);
     for (TestClient client : clients) {
       for (int count = 0; count < putCount; count++) {
         client.put(target, "x".repeat(valueBytes), 0, "key");
@@ -125,7 +111,7 @@ class DeferredRequestMemoryTest {
     List<TestClient> clients = connectClients(0);
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1);
     clients.get(0).call(new Operation.CreateChannel(channel, buffer));
-    holdPutGrant(channel, 0);
+    fixture.holdPutGrant(channel, 0);
     clients.forEach(client -> client.send(new Operation.Offer(channel, new byte[VALUE_BYTES])));
     fixture.settle();
     assertThat(getUsedBytes(Use.REQUESTS)).isBetween(POOL_BYTES / 2, POOL_BYTES + VALUE_BYTES);

@@ -184,6 +184,22 @@ final class ShardFixture {
         .forEach(other -> other.leader.handleLinkReset(shard));
   }
 
+  /**
+   * Starts a transaction of the other of two shards, which keeps its grant to put on {@code
+   * target}.
+   */
+  void holdPutGrant(ObjectName target, int shard) {
+    ObjectName key = createName("key", 1 - shard);
+    holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
+    connect(1 - shard)
+        .transact(
+            List.of(key),
+            List.of(),
+            List.of(target),
+            run -> run.append(key, "a") + run.put(target, "first"));
+    settle();
+  }
+
   /** Asks every shard to move {@code key}. Only its owner, if it has one now, acts on that. */
   void requestMove(ObjectName key, int destination) {
     shards.stream()

@@ -37,20 +37,6 @@ class SizeBoundTest {
     return Stream.generate(() -> fixture.connect(shard)).limit(WAITER_COUNT).toList();
   }
 
-  /** Starts a transaction of the other shard, which keeps its grant to put on {@code target}. */
-  private void holdGrant(ObjectName target, int shard) {
-    ObjectName key = fixture.createName("key", 1 - shard);
-    fixture.holdMessages(envelope -> envelope.message() instanceof LinkMessage.Granted);
-    fixture
-        .connect(1 - shard)
-        .transact(
-            List.of(key),
-            List.of(),
-            List.of(target),
-            run -> run.append(key, "a") + run.put(target, "first"));
-    fixture.settle();
-  }
-
   private void checkResumedWaiters(List<TestClient> waiters, int shard) {
     checkResumedWaiters(waiters, shard, fixture::releaseMessages);
   }
@@ -80,7 +66,7 @@ class SizeBoundTest {
             new Operation.UseTopic(
                 topic.listPartitions().get(0), new TopicRequest.CreatePartition(settings)));
     List<TestClient> waiters = connectWaiters(shard);
-    holdGrant(target, shard);
+    fixture.holdPutGrant(target, shard);
     waiters.forEach(waiter -> waiter.put(target, VALUE, 0, "key"));
     checkResumedWaiters(waiters, shard);
   }
@@ -91,7 +77,7 @@ class SizeBoundTest {
     ChannelBuffer buffer = new ChannelBuffer(ChannelBuffer.Kind.FIXED, 1);
     fixture.connect(0).call(new Operation.CreateChannel(channel, buffer));
     List<TestClient> waiters = connectWaiters(0);
-    holdGrant(channel, 0);
+    fixture.holdPutGrant(channel, 0);
     waiters.forEach(waiter -> waiter.send(new Operation.Offer(channel, new byte[VALUE_BYTES])));
     checkResumedWaiters(waiters, 0);
   }
