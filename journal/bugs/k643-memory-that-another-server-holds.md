@@ -16,3 +16,5 @@ Counting cuts as state would have refused writes for the sake of a snapshot.
 
 Costs: in a burst of large results a call can run three times. While an origin's results are at twice their limit, its transactions do not go to the pools of busy keys.
 A failover loses a snapshot whose copy the new leader has dropped. The heap has no fixed share left for those copies, so in a shortage that is every copy.
+
+Still open in part: the bound is too high for the smallest heap. One later run of the same load, with heaps of 1 GiB, retained 379 results and reached 361 MiB of a state limit of 358, so a write was refused. The first had reached 288 MiB.
