@@ -65,6 +65,11 @@ public final class LinkedBundle {
     return new LinkedBundle(new LinkedCode(null, EMPTY, loader, policy, handleResolver));
   }
 
+  /** Returns false if this bundle's calls consist of built-in functions and data. */
+  public boolean hasClasses() {
+    return code.hasClasses();
+  }
+
   /** Returns the defaults with which this bundle's code runs, or null if it has none. */
   public @Nullable CallerLocale getLocale() {
     return code.locale;

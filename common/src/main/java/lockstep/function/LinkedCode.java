@@ -202,6 +202,10 @@ final class LinkedCode implements CodeResolver {
     return classes.values().stream().anyMatch(LinkedCode::isRecordClass);
   }
 
+  boolean hasClasses() {
+    return !classes.isEmpty();
+  }
+
   /** Returns whether a value can be an instance of one of the classes. */
   boolean hasValueTypes() {
     return hasRecordClasses()

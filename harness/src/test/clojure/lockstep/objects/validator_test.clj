@@ -162,3 +162,28 @@
     (is (thrown-with-msg? IllegalStateException #"Invalid reference state" (reset! tested fruit)))
     (is (thrown-with-msg? clojure.lang.ExceptionInfo #"store that again" (reset! called fruit)))
     (is (= [nil nil] [@tested @called]))))
+
+(deftest write-of-a-validated-atom-leaves-its-sequence-lazy
+  (let [offset (fixture/create-ref 1)
+        counts (create-atom [1 2] :validator #(sequential? %))
+        divisors (create-atom '(1 2 0) :validator #(sequential? %))]
+    (is (= [11 12] (ls/dosync (swap! counts #(map (fn [n] (+ n @offset)) %))
+                              (ref-set offset 10)
+                              (vec @counts))))
+    (is (= [2 1] (ls/dosync (swap! divisors #(map (fn [n] (/ 2 n)) %))
+                            (swap! divisors #(vec (take 2 %))))))))
+
+(deftest commit-does-not-validate-an-immutable-value-again
+  (let [limit (fixture/create-ref 100)
+        stock (create-atom {:amount 0} :validator #(< (:amount %) @limit))
+        shortages (mapv ->Shortage (range 2000))]
+    (reset! stock {:amount 0 :shortages shortages})
+    (is (= 99 (ls/dosync (dotimes [amount 100] (swap! stock assoc :amount amount))
+                         (ref-set limit 50)
+                         (:amount @stock))))))
+
+(deftest refused-write-keeps-the-identity-of-an-immutable-value
+  (let [stock (create-atom (->Shortage 1) :validator #(pos? (:amount %)))]
+    (is (true? (ls/dosync (let [previous @stock]
+                            (try (swap! stock assoc :amount 0) (catch IllegalStateException _))
+                            (identical? previous @stock)))))))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import lockstep.testing.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stored Java validators and comparators, whose bundles have other classes than the calls. */
 class JavaStoredCodeTest {
@@ -251,5 +253,33 @@ class JavaStoredCodeTest {
                   }
                 }));
     assertThat(stock.getValue()).containsExactly(10L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each write converts the whole value for a validator that has an exception class",
+      withExceptions = LockstepException.class)
+  void validatorWithAnExceptionClassAllowsManyWritesOfALargeValue() {
+    AtomHandle<List<Long>> stock = client.atom("stock-with-an-exception-class");
+    stock.create(
+        new ArrayList<>(Collections.nCopies(100_000, 1_000L)),
+        list -> {
+          if (list.isEmpty()) {
+            throw new EmptyStockException();
+          }
+          return true;
+        });
+    client.transact(
+        () -> {
+          for (int count = 0; count < 5_000; count++) {
+            stock.updateVoid(list -> subtractInPlace(list, 1));
+          }
+          return null;
+        });
+    assertThat(stock.getValue().get(0)).isEqualTo(-4_000L);
+  }
+
+  private static final class EmptyStockException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 }

@@ -22,6 +22,7 @@ import lockstep.protocol.StoredObject;
 import lockstep.protocol.TimeToLive;
 import lockstep.sandbox.guard.RunEnvironment;
 import lockstep.value.CodedValue;
+import lockstep.value.Mutability;
 import lockstep.value.UnencodableValueException;
 import lockstep.value.ValueLimitException;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class ObjectState {
    * commit validates the value again.
    */
   private static final int MAX_SAVED_BYTES = 1 << 20;
+
+  /** What classifying one part of a value counts toward {@link #MAX_SAVED_BYTES}. */
+  private static final long BYTES_PER_PART = 2;
 
   final ObjectName name;
 
@@ -64,13 +68,14 @@ final class ObjectState {
   private byte @Nullable [] encodedMetadata;
   private @Nullable IPersistentMap metadata;
 
-  // The state of saveValidatedValue. It keeps no bytes of a plain value, which cannot change.
+  // The state of saveValidatedValue. It keeps only the bytes of a mutable value.
   private byte @Nullable [] validatedValue;
   private boolean mayBeModified;
   private long savedByteCount;
   private @Nullable Exception realizationFailure;
   private boolean isValidationUnsaved;
   private boolean isValueRestored;
+  private Mutability.@Nullable Classification classification;
 
   /** The stored code that has last read the value, and its copy. A write clears it. */
   private @Nullable StoredCode latestReader;
@@ -136,9 +141,9 @@ final class ObjectState {
     // Between two validators, the call may have modified an object that it has written.
     boolean isCurrent =
         isSame(reader, latestReader)
-            || (encodedValue != null
-                && latestReader != null
-                && latestReader.hasSameClasses(reader));
+            || (latestReader != null
+                && latestReader.hasSameClasses(reader)
+                && (encodedValue != null || isValueImmutable()));
     if (!isCurrent) {
       convertedValue = reader.convertFromCaller(getValue(), runtime.getValueCodec());
       latestReader = reader;
@@ -146,7 +151,19 @@ final class ObjectState {
     return convertedValue;
   }
 
+  private Mutability.Classification classifyValue() {
+    if (classification == null) {
+      classification = Mutability.classifyValue(value, /* entersSequences= */ false);
+    }
+    return classification;
+  }
+
+  private boolean isValueImmutable() {
+    return classifyValue().mutability() == Mutability.IMMUTABLE;
+  }
+
   void setValue(@Nullable Object newValue) {
+    classification = null;
     latestReader = null;
     validatedValue = null;
     mayBeModified = false;
@@ -233,6 +250,14 @@ final class ObjectState {
     RunEnvironment environment = RunEnvironment.getCurrent();
     CallerLocale callerLocale = environment.getLocale();
     CallerLocale validatorLocale = code.bundle().getLocale();
+    if (validatorLocale == null && callerLocale != null && !code.bundle().hasClasses()) {
+      // Few built-in functions read a locale, and the others need no encoding of the candidate.
+      int previousReadCount = environment.countLocaleReads();
+      Object result = invokeStoredValidator(code, stored, convertedCandidate);
+      if (environment.countLocaleReads() == previousReadCount) {
+        return result;
+      }
+    }
     // A validator without a locale, such as one of release 0.3, has the defaults of the server.
     if (!Objects.equals(validatorLocale, callerLocale)) {
       // Encoding realizes the lazy sequences of the candidate, which must see the caller's locale.
@@ -241,6 +266,16 @@ final class ObjectState {
       }
       environment.replaceLocale(validatorLocale);
     }
+    try {
+      return invokeStoredValidator(code, stored, convertedCandidate);
+    } finally {
+      environment.replaceLocale(callerLocale);
+    }
+  }
+
+  private @Nullable Object invokeStoredValidator(
+      StoredCode code, Call stored, @Nullable Object convertedCandidate) {
+    RunEnvironment environment = RunEnvironment.getCurrent();
     Object previousCode = environment.replaceStoredCode(code);
     try {
       return invokeWithValidatorBindings(convertedCandidate);
@@ -248,7 +283,6 @@ final class ObjectState {
       throw Util.sneakyThrow(runtime.convertException(thrown, stored));
     } finally {
       environment.replaceStoredCode(previousCode);
-      environment.replaceLocale(callerLocale);
     }
   }
 
@@ -276,13 +310,18 @@ final class ObjectState {
     isValidationUnsaved = false;
     mayBeModified = !isScalar(value);
     validatedValue = null;
+    if (!mayBeModified || savedByteCount >= MAX_SAVED_BYTES) {
+      return;
+    }
+    savedByteCount += BYTES_PER_PART * classifyValue().partCount();
+    mayBeModified = !isValueImmutable();
     try {
+      // Encoding would realize a lazy sequence earlier than the running code does.
       CodedValue coded =
-          mayBeModified && savedByteCount < MAX_SAVED_BYTES ? tryEncode(value) : null;
+          classifyValue().mutability() == Mutability.MUTABLE ? tryEncode(value) : null;
       if (coded != null) {
         savedByteCount += coded.bytes().length;
-        mayBeModified = !coded.isPlain();
-        validatedValue = mayBeModified ? coded.bytes() : null;
+        validatedValue = coded.bytes();
       }
     } catch (Exception e) {
       // The write has taken effect, so no catch may continue with a partly realized sequence.
@@ -293,7 +332,11 @@ final class ObjectState {
   /** Undoes what a failed operation on an atom with a validator has modified in place. */
   void restoreValidatedValue() {
     byte[] bytes = validatedValue != null ? validatedValue : encodedValue;
-    if (kind == ObjectKind.ATOM && hasValidator() && isValueDecoded && bytes != null) {
+    if (kind == ObjectKind.ATOM
+        && hasValidator()
+        && isValueDecoded
+        && bytes != null
+        && !isValueImmutable()) {
       isValueRestored = true;
       isValueDecoded = false;
       value = null;
@@ -308,7 +351,10 @@ final class ObjectState {
       throw realizationFailure;
     } else if (mayBeModified && encodedValue == null && hasValidator()) {
       CodedValue coded = encodeValue();
-      if (!coded.isPlain() && !Arrays.equals(validatedValue, coded.bytes())) {
+      if (!coded.isPlain()
+          && !Arrays.equals(validatedValue, coded.bytes())
+          && Mutability.classifyValue(value, /* entersSequences= */ true).mutability()
+              != Mutability.IMMUTABLE) {
         validate(value);
       }
     }
